@@ -24,10 +24,9 @@ Models that had not written the code tested 0.3.0, and then each group of fixes.
 - Outside UTF8, a custom setting's name beyond ASCII reached other clients as `''`. A UTF8 client was told `search_path` in Shift JIS.
 - A session loses its empty temporary schema. A statement can read the node's own `pgcarpool.` settings.
 - With a full lock table, an insert that passed through got 08007. Under `exit_on_error`, a session outlived its error.
-- A trigger's `%TYPE` outlives a revoked schema. Inserts missed a domain's function losing `STRICT`. A locked `spatial_ref_sys` delays other statements by 2 s.
+- Inserts missed a domain's function losing `STRICT`. A locked `spatial_ref_sys` delays other statements by 2 s.
 - `lastval()` gives 55000 after `CREATE SCHEMA`.
 - A `NOLOGIN` of five seconds just after a restart ends open transactions. A role with 10,000 memberships logs in eight times slower.
 - A role's `CONNECTION LIMIT` that one node has filled shuts out another. A console's remembered login is not handed on by an upgrade.
 - In campaigns after the fixes: a call waited 30 s across several pauses and an upgrade; `SELECT 2; LISTEN` got 08007, and a login 57P03, under cancels alone; three sessions ended with "has not run" outside any fault.
-- No bound counts a `RETURNING` item that has a text search. `TestStuckFlushReleasesItsLocks` uses that to fill a link.
 - Not tried: Npgsql, Flyway, Liquibase, LDAP, TimescaleDB, Citus, and migrations under units.

@@ -282,6 +282,9 @@ func (c *Client) collect() {
 	if stop != nil {
 		c.takeBack()
 	}
+	if row.Overflowed {
+		v.reply.noteHuge()
+	}
 	if stop == stopOverdue && row.stalled && row.outcome == Gone { // it was sent in time, and alone it would have outlasted the stall
 		c.waiter.restart(c.engine.now(), c.engine.config.ParkTimeout)
 		stop, row.outcome = c.waiter.interrupted(), replan

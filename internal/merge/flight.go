@@ -173,7 +173,7 @@ func (f *flight) dropsOut(r *row) bool {
 		f.answer([]*row{r}, Gone)
 	case r.anyRow(func(r *row) bool { return r.shape.table.stale.Load() }):
 		f.answer([]*row{r}, replan)
-	case r.anyRow(func(r *row) bool { return r.shape.table.nearEnd(f.began) }):
+	case r.anyRow(func(r *row) bool { return r.hasGrown() || r.shape.table.nearEnd(f.began) }):
 		f.answer([]*row{r}, Replay)
 	case r.suspect, r.anyRow(func(r *row) bool { return !r.passesScreen() }):
 		f.suspects = append(f.suspects, r)

@@ -5,7 +5,7 @@ import "sync/atomic"
 // replySize is how long a form's last result was, with its notices. A batch is cut by that too, since a flush holds all its results until it has committed.
 type replySize struct {
 	kilobytes atomic.Int32
-	loud      atomic.Bool   // the notices alone were huge
+	loud      atomic.Bool   // the notices alone were huge, or all replies of a unit or flush
 	loudRows  atomic.Uint32 // that have come since
 }
 
@@ -19,8 +19,17 @@ func (s *replySize) note(reply, notices []byte) {
 	}
 }
 
-// streams reports whether the next row should run alone, where its notices are not held. Now and then one merges, and is measured.
+// noteHuge takes replies that are too large to hold.
+func (s *replySize) noteHuge() {
+	s.kilobytes.Store(hugeRow >> 10)
+	s.loud.Store(true)
+}
+
+// streams reports whether the next row should run alone, where its replies are not held. Now and then one merges, and is measured.
 func (s *replySize) streams() bool {
 	const measureEvery = 64
 	return s.loud.Load() && s.loudRows.Add(1)%measureEvery != 0
 }
+
+// hasGrown reports whether its form's replies have become huge since a row parked.
+func (r *row) hasGrown() bool { return r.reply.loud.Load() && !r.measures }

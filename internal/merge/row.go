@@ -24,6 +24,7 @@ type row struct {
 	scope     unique.Handle[scope]
 	shape     *shape
 	binding   *plan.Binding
+	reply     *replySize
 	bytes     int
 	expected  int           // bytes of results
 	arrived   time.Duration // or came back from a wait for a backend
@@ -44,6 +45,7 @@ type row struct {
 type attempt struct {
 	suspect       bool // it goes in no flush, and its cells mean nothing
 	screened      bool
+	measures      bool          // its form's replies were known to be huge when it parked
 	timeout       time.Duration // its client's statement_timeout, if its functions could outlast that and not a flush's
 	stalled       bool          // its client's time ran out in a flush that a stalled server has then rolled back
 	obstacle      obstacle
@@ -90,9 +92,9 @@ func (p parameters) isDefault(i int) bool {
 // fill makes the row's cells. It is a suspect if one of them cannot be made.
 func (r *row) fill(v *verdict, params parameters) {
 	n := len(v.binding.Sources)
-	r.Form, r.shape, r.binding = v.form, v.shape, v.binding
+	r.Form, r.shape, r.binding, r.reply = v.form, v.shape, v.binding, v.reply
 	r.Cells, r.arena, r.bytes, r.attempt = slices.Grow(r.Cells[:0], n)[:n], r.arena[:0], 0, attempt{}
-	r.Fate, r.Guard, r.expected = flush.Stored, 0, v.reply.bytes()
+	r.Fate, r.Guard, r.expected, r.measures = flush.Stored, 0, v.reply.bytes(), v.reply.loud.Load()
 	for i := range v.binding.Sources {
 		source := &v.binding.Sources[i]
 		if params.isDefault(source.Param) { // outline.learn has seen that there is one
@@ -143,7 +145,7 @@ func (r *row) setBack() bool {
 // release lets go of the client's request, and of large buffers.
 func (r *row) release() {
 	r.Form, r.shape, r.binding, r.Own, r.Notices, r.bytes, r.setbacks = nil, nil, nil, flush.Original{}, nil, 0, 0
-	r.blockedAt, r.lockedAt = 0, 0
+	r.blockedAt, r.lockedAt, r.reply = 0, 0, nil
 	if r.place != nil {
 		r.place.leave()
 		r.place = nil

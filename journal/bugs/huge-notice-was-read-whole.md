@@ -12,5 +12,4 @@ The case's five statements now take the node to 48 MB.
 
 **Cost.** In an error of over 1 MB for a text that the node has rewritten, the position counts in the rewritten text. Such an error is cut at 32 KB if it is FATAL.
 
-**Still open.** `crash-huge-notice-of-a-merged-row-is-read-whole`. A flush has sent its Sync when the notice comes, so the row cannot go again, and waiting for one client to read would hold up the batch.
-Cutting the notice would be a wrong answer, and the planner knows no bound for a `RAISE`'s arguments. All three were judged on paper.
+That left [a flush's unforeseen replies](flush-held-unforeseen-replies.md).

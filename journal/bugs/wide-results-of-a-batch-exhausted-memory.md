@@ -10,6 +10,6 @@ Case: `crash-merged-updates-returning-wide-rows-exhaust-memory`. Found by a mode
 
 **Cost.** Rows that return over 64 KB in all run alone. Those of 60 KB go 17 to a batch.
 
-**What remains.** A form's first batch, or the first after its results have grown, is bounded only by 64 KB a row, and so is a whole burst that arrives before that: `crash-burst-of-wide-results-behind-a-small-one-exhausts-memory`. Assuming the worst would cut every batch that returns a text to 16 rows.
+That left [a flush's unforeseen replies](flush-held-unforeseen-replies.md).
 
 **Tests.** `TestRowThatIsWideOnlyInAllRunsAlone` and `TestBatchIsCutByItsResults`.

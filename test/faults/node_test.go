@@ -93,7 +93,7 @@ var stickings = map[string]sticking{
 func (r *rig) stickFlush(at sticking, refused *atomic.Bool) *attempt {
 	returning := "id"
 	if at.dir == faultlink.ToClient {
-		// No bound counts an item with a text search. Together they fill every buffer on their way, so the server blocks before its commit.
+		// The server does not measure an item with a text search. Together they fill every buffer on their way, so the server blocks before its commit.
 		returning = strings.Repeat("big || to_tsvector(token)::text,", 8) + "id"
 	}
 	r.db.Exec(r, "INSERT INTO keyed (key, big) VALUES (1, repeat('x', 6200 << 10))")

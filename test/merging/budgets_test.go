@@ -67,6 +67,42 @@ func testBatchIsCut(t *testing.T, setUp, returning string) {
 	}, fewBackends...)
 }
 
+// The form's replies have been small, so nothing cuts these batches.
+func TestBatchWithUnforeseenRepliesRunsRowByRow(t *testing.T) {
+	type burst struct {
+		rows, size       int
+		setUp, returning string
+	}
+	eachNamed(t, map[string]burst{
+		"results":       {80, 60_000, "SELECT", "RETURNING v"},
+		"notices":       {4, 1_500_000, tellsValue, ""},
+		"one notice":    {1, 5_000_000, tellsValue, ""},
+		"a text search": {4, 1_500_000, "SELECT", "RETURNING v || to_tsvector('simple', '')::text"},
+	}, func(t *testing.T, b burst) {
+		schema := fmt.Sprintf("CREATE TABLE t (k int PRIMARY KEY, n int, v text); INSERT INTO t VALUES (0, 0, ''); INSERT INTO t SELECT generate_series(1, %d), 0, repeat('~', %d)", b.rows, b.size)
+		eachStage(t, []string{schema, b.setUp}, func(t *testing.T, s *stage) {
+			update := func(k int) harness.Step {
+				return harness.Extended("UPDATE t SET n = n + 1 WHERE k = $1 "+b.returning, k)
+			}
+			s.crowd(s.proxied(), 1).warm(func(int) harness.Step { return update(0) })
+			var steps []harness.Step
+			for k := range b.rows {
+				steps = append(steps, update(1+k))
+			}
+			for _, client := range s.gather(s.proxied(), steps...) {
+				if got := strings.Count(expect(t, client, "").String(), "~"); got != b.size {
+					t.Errorf("a client got %d of %d bytes", got, b.size)
+				}
+			}
+			s.expectNone("rows were not updated once", "t WHERE k > 0 AND n <> 1")
+			s.expectNone("commits had over 4 MiB of replies", "(SELECT FROM t GROUP BY xmin::text HAVING count(*) > 1 AND sum(length(v)) > 4 << 20) large")
+			if b.rows == 1 && s.metrics().Inserts("merged") > 1 {
+				t.Error("the row has merged")
+			}
+		}, fewBackends...)
+	})
+}
+
 func TestFormsOfAWideTableShareItsDefinition(t *testing.T) {
 	const forms = 150
 	eachStage(t, []string{"CREATE TABLE t (k int PRIMARY KEY, " + textColumns(800, "") + "); INSERT INTO t VALUES (0)"}, func(t *testing.T, s *stage) {
@@ -98,6 +134,20 @@ func TestRowsWithHugeNoticesRunAlone(t *testing.T) {
 		}
 		if merged := s.metrics().Inserts("merged"); merged != 1 {
 			t.Errorf("%d rows merged, want only the first", merged)
+		}
+	})
+}
+
+func TestUnitsWithHugeResultsRunAlone(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (k int, v text DEFAULT repeat('x', 40000))"}, func(t *testing.T, s *stage) {
+		client := s.proxied().Dial(t)
+		for range 10 {
+			if rows := client.MustQuery(t, "INSERT INTO t VALUES (1), (2) RETURNING v"); len(rows) != 2 {
+				t.Fatalf("got %d rows", len(rows))
+			}
+		}
+		if merged := s.metrics().Inserts("merged"); merged > 1 {
+			t.Errorf("%d units merged, want only the first", merged)
 		}
 	})
 }

@@ -30,6 +30,8 @@ const (
 	TooLong
 	// Unwritable means that the server could take no row, as when its disk is full.
 	Unwritable
+	// TooWide means that the node could not hold the rows' replies.
+	TooWide
 	// BadRow means that some row failed.
 	BadRow
 	// BlockedRow means that some row waited too long for another transaction.
@@ -110,7 +112,7 @@ func Recover[R any](g Group[R], o Outcome) (r Recovery[R]) {
 	case o.Cause == NoFault, o.Cause == TooLong && len(g.Rows) > fewRows:
 		r.Later = g.Rows
 		return r
-	case o.Cause == Unwritable:
+	case o.Cause == Unwritable, o.Cause == TooWide:
 		r.Passed = g.Rows
 		return r
 	case o.Cause == TooLong:

@@ -32,11 +32,11 @@ var aloneInTime = Statement{
 	Params: []uint32{pgtype.TextOID, pgtype.TextOID, pgtype.TextOID},
 }
 
-// RunsAlone reports whether RunAlone may be given the row. Otherwise only its session can tell all that its functions do,
+// RunsAlone reports whether RunAlone may be given the row. Otherwise only its session can tell all that its functions do, or stream its replies,
 // or the table's check would have a snapshot from before the table's lock.
 func (r *Row) RunsAlone() bool {
 	p := r.Form.Shape.Plan
-	if p.Table.OneSnapshot {
+	if p.Table.OneSnapshot || r.Form.computed > maxReplies {
 		return false
 	}
 	code := p.Code

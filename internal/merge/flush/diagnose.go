@@ -96,6 +96,8 @@ func (p *program) diagnose(f *failure) batch.Failure {
 	s := &f.step
 	e, refused := wire.Refusal(f.err)
 	switch {
+	case errors.Is(f.err, errOverflow):
+		return batch.Failure{Cause: batch.TooWide}
 	case s.role == forCheck && (!refused || isLockWait(e)):
 		cause := batch.TableChanged
 		if refused {

@@ -48,9 +48,9 @@ func (p *program) runHarmless() *failure {
 }
 
 // pause sends what has been queued and reads its replies. The transaction stays open unless that fails.
-func (p *program) pause() *failure {
+func (p *program) pause(patience time.Duration) *failure {
 	p.out = wire.AppendEmpty(p.out, wire.MsgFlush)
-	if _, err := p.exchange(p.patience()); err != nil {
+	if _, err := p.exchange(patience); err != nil {
 		return cmp.Or(p.current.failure, &failure{err: p.backend.lose(err)}) // the server's own word, as on a timeout, comes first
 	}
 	if p.current.failure != nil {
@@ -98,6 +98,11 @@ func (p *program) answersLate() bool {
 
 func (p *program) receive() error {
 	for p.next < len(p.steps) {
+		if dropped, err := p.dropsReply(); err != nil {
+			return err
+		} else if dropped {
+			continue
+		}
 		typ, body, err := p.backend.conn.Next()
 		if err == nil {
 			err = p.handle(typ, body)

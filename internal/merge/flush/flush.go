@@ -117,8 +117,7 @@ func (b *Backend) flushRows(job *Job) Result {
 	p.encodeAll()
 	cacheEnds := p.readLastValues(p.rows...)
 	p.conclude(p.tables, readReport)
-	p.sync()
-	end := p.run()[0]
+	end := p.commit()
 	if end.committed() {
 		b.noteCaches(p.rows, cacheEnds)
 		end.uncertain = b.vouch(p.rows...)

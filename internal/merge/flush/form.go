@@ -26,6 +26,7 @@ type Form struct {
 	// conditional says that its rows may be copied only under the Copy's Condition.
 	conditional bool
 	folds       bool // see plan.Binding
+	computed    int  // likewise
 }
 
 const (
@@ -45,7 +46,7 @@ type column struct {
 // NewForm returns the Form of a binding, whose client asks for the given formats.
 func NewForm(s *Shape, binding *plan.Binding, formats wire.Formats) *Form {
 	f := &Form{Shape: s, own: Statement{SQL: binding.Own, Params: s.Plan.OwnParams(), light: true, table: s.Table}, known: binding.Known, list: noList, folds: binding.Folds}
-	f.own.brief = s.Plan.Code != nil
+	f.own.brief, f.computed = s.Plan.Code != nil, binding.Computed
 	var list []column
 	for i, item := range binding.Returned {
 		c := column{sql: item.SQL, format: formats.At(i)}

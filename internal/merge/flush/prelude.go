@@ -51,7 +51,7 @@ func (p *program) prelude() *failure {
 	}
 	p.readAge()
 	began := time.Now()
-	if failure := p.pause(); failure != nil {
+	if failure := p.pause(p.patience()); failure != nil {
 		return failure
 	}
 	if time.Since(began) > latePrelude {

@@ -24,6 +24,7 @@ type program struct {
 	bound    bool // its Bind has succeeded
 	returned int  // how many rows it has returned
 	misfit   bool // a count or a row was wrong. If DDL is the reason, the table's check will fail.
+	room     *int // bytes that replies may still take, if they are counted; see replies.go
 	current  ending
 	ended    []ending
 	values   [][]byte // of the last DataRow; they die at the next read

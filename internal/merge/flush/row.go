@@ -39,6 +39,9 @@ type Row struct {
 	Sequences []Draw      // one for each of the plan's
 	CodeDraws []CodeDraw  // what its functions have drawn since, the last at the end
 
+	// Overflowed says that its flush has had no room for its replies.
+	Overflowed bool
+
 	// What its cells allow; see Prepare.
 	copyable, ownOnly, looksUp bool
 
@@ -94,7 +97,7 @@ const (
 // Prepare must follow a change of Form or Cells. ownOnly asks for a statement of the row's own.
 func (r *Row) Prepare(ownOnly bool) {
 	p := r.Form.Shape.Plan
-	r.claimedInVain = false
+	r.claimedInVain, r.Overflowed = false, false
 	r.copyable, r.ownOnly = p.Copy != nil, ownOnly || p.OwnOnly
 	// A row that a statement over arrays skips does not tell what it has drawn.
 	r.ownOnly, r.looksUp = r.ownOnly || p.Conflict == plan.DoNothing && r.Form.Shape.returnedSequences() > 0, false

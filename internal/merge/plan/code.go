@@ -66,7 +66,9 @@ func (b *builder) vetCode(asked []string, at site, place string) {
 			b.note(err)
 			continue
 		}
-		b.works = append(b.works, f.Work)
+		if b.works = append(b.works, f.Work); f.Work.Has(plain.Notices) {
+			b.binding.Computed = unbounded
+		}
 		if at != alone && len(f.Work.Sequences) > 0 {
 			b.drawsEarly, b.draws = true, append(b.draws, f.Work.Sequences...)
 		}

@@ -158,6 +158,8 @@ type Binding struct {
 	KnownIfCopied []Known
 	// Returned has the client's columns.
 	Returned []Returned
+	// Computed is the most bytes of results and notices that a row can get, beside the values that it has sent.
+	Computed int
 	// Folds says that the plan's Fold can give each row those.
 	Folds bool
 }

@@ -15,6 +15,8 @@ import (
 const (
 	maxReturned = 64 << 10
 	maxEchoes   = 8
+	// unbounded is Binding.Computed where only the flush can count.
+	unbounded = 1 << 30
 )
 
 // CodeTooWide is the SQLSTATE of that failure.
@@ -27,9 +29,11 @@ func (b *builder) bounded(items []string, written []sqltext.Expr) []string {
 	for i, item := range items {
 		f := b.Fields[i]
 		echoes[item]++
-		// The item is computed twice, which would repeat its notices. A tsvector has a limit of its own.
-		warns := slices.ContainsFunc(funcNames(written[i]), warnsOfLongWords)
-		if f.Size > 0 || warns || echoes[item] <= maxEchoes && b.isSent(item) {
+		if f.Size > 0 || echoes[item] <= maxEchoes && b.isSent(item) {
+			continue
+		}
+		if slices.ContainsFunc(funcNames(written[i]), warnsOfLongWords) { // computing it twice would repeat its notices
+			b.binding.Computed = unbounded
 			continue
 		}
 		if !value.IsString(f.Type) && f.Type != pgtype.ByteaOID {
@@ -38,6 +42,7 @@ func (b *builder) bounded(items []string, written []sqltext.Expr) []string {
 		last, lengths = i, append(lengths, "COALESCE(pg_catalog.octet_length("+item+"), 0)::pg_catalog.int8")
 	}
 	if lengths != nil {
+		b.binding.Computed = max(b.binding.Computed, maxReturned)
 		wide := fmt.Sprintf("pg_catalog.int84gt(%s, %d)", sumOf(lengths), maxReturned)
 		items[last] = fmt.Sprintf("CASE WHEN %s THEN %s END", failsIfWide(wide), items[last])
 	}

@@ -1,0 +1,21 @@
+# A flush held replies that nothing had foreseen
+
+Cases: `crash-burst-of-wide-results-behind-a-small-one-exhausts-memory`, `crash-huge-notice-of-a-merged-row-is-read-whole`. Found by models that looked for memory which nothing counts.
+
+**How it showed.** 3,000 units that returned 480 KB each, after small ones, took a node far past a limit of 200 MB. So did one notice of 100 MB from a merged row's trigger.
+
+**Cause.** A batch was cut by its form's last replies. Notices and items with a text search had no other bound, and results only one for each row.
+
+**Fix.** A flush whose replies could exceed 4 MiB reads them before it sends its Sync. Past that bound it discards them and rolls back, and the sessions run its rows.
+That alone left 207 to 425 MB, since committed results waited for their clients. So a unit that has returned over 64 KB now sends its form's next rows to their sessions, those that are parked too.
+
+| Considered | Why not |
+|---|---|
+| Cancel the flush once it has sent too much | The cancel races with the commit |
+| Have the server add the results up in a setting | It cannot count notices |
+| Assume the worst of each row | Every batch that returns a text would have 16 rows |
+
+**Cost.** One more round trip, with the rows' locks held, for a flush that may raise a notice or returns a text search, and for one with over 64 rows that return a computed or stored value of variable length. It was not measured.
+A suspect that may raise a notice runs in its session.
+
+**Tests.** `TestBatchWithUnforeseenRepliesRunsRowByRow`, `TestUnitsWithHugeResultsRunAlone` and the second case. The first depends on the collector's timing, and is not kept.
