@@ -21,5 +21,5 @@ The second build also has the other fixes between the two commits. Each median i
 
 With a zone for each of 100 clients nothing merges. A model testing the change measured about 1,000 rows a second where 0.3.0 had 14,300.
 That was slower than passing through, 3,500 against 6,100 in another run, since each flush first gave its backend other settings.
-So a node now counts such flushes, and lets their shapes rest once they outweigh the others. Three pairs of runs on a busy machine then gave
-3,400 to 4,400 rows a second, and 4,100 to 4,900 with merging turned off. `TestLoneRowsOfManyZonesPassThrough` covers that.
+Letting such shapes rest gave, in three pairs of runs on a busy machine,
+3,400 to 4,400 rows a second, and 4,100 to 4,900 with merging turned off. That [let one lock stop all tables](bugs/many-zones-let-one-lock-stop-all-tables.md), and was taken out.

@@ -78,7 +78,6 @@ type Engine struct {
 	passed    passedLog
 	switches  switches
 	spacing   spacing
-	credit    atomic.Int64 // see chargeForSwitch
 
 	// schemaChanged is when DDL last passed through this node.
 	schemaChanged instant

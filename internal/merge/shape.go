@@ -74,21 +74,6 @@ func (f *flight) chargeForTime(rows []*row, result *flush.Result, now time.Durat
 	}
 }
 
-// chargeForSwitch keeps such an account for the whole node. With more sets of settings than backends, a row has a flush to itself
-// and must give that its settings first. No one shape has enough of those rows to notice.
-func (f *flight) chargeForSwitch(rows []*row, result *flush.Result, now time.Duration) {
-	switch credit := &f.engine.credit; {
-	case len(rows) > 1 || !result.Switched:
-		if credit.Load() < 0 {
-			credit.Add(int64(len(rows)))
-		}
-	case credit.Load() > -firstCredit:
-		credit.Add(-aloneCost)
-	default:
-		rows[0].shape.restingTill.store(now + maxRest)
-	}
-}
-
 // takesTurns reports whether its flushes should, on all nodes together.
 func (s *shape) takesTurns(now time.Duration) bool {
 	code := s.Plan.Code

@@ -45,24 +45,22 @@ func TestClientsInMoreZonesThanFormsAreKept(t *testing.T) {
 	}, "--max-insert-forms", "16")
 }
 
-// Each of these rows would have a flush to itself, and change its backend's settings first. Passing through is quicker.
-func TestLoneRowsOfManyZonesPassThrough(t *testing.T) {
+// Each of these rows has a flush to itself. If they passed through for that, they could wait for one lock on all of the sessions' backends.
+func TestLoneRowsOfManyZonesDoNotPassThrough(t *testing.T) {
 	eachStage(t, []string{"CREATE TABLE t (k int)"}, func(t *testing.T, s *stage) {
 		var clients []*harness.Client
 		for n := range 10 {
 			clients = append(clients, s.proxied().With("TimeZone", fmt.Sprint("ABC", n)).Dial(t))
 		}
-		sent := 0
-		harness.Eventually(t, "their shapes to rest, and rows to pass through", func() bool {
-			before := s.metrics()
-			for _, client := range slices.Repeat(clients, 10) {
-				sent++
-				client.MustQuery(t, fmt.Sprintf("INSERT INTO t VALUES (%d)", sent))
-			}
-			return s.metrics().Since(before).Inserts("passed") > 0 && strings.Contains(fmt.Sprint(s.console().Rows(t, "SHOW SHAPES")), "been slow in their batches")
-		})
-		if rows, distinct := s.count("SELECT count(*) FROM t"), s.count("SELECT count(DISTINCT k) FROM t"); rows != sent || distinct != sent {
-			t.Errorf("%d rows were sent, and the table has %d with %d keys", sent, rows, distinct)
+		turns := slices.Repeat(clients, 70)
+		for k, client := range turns {
+			client.MustQuery(t, fmt.Sprintf("INSERT INTO t VALUES (%d)", k))
+		}
+		if shapes := fmt.Sprint(s.console().Rows(t, "SHOW SHAPES")); strings.Contains(shapes, "been slow in their batches") {
+			t.Errorf("rows have passed through: %s", shapes)
+		}
+		if rows, distinct := s.count("SELECT count(*) FROM t"), s.count("SELECT count(DISTINCT k) FROM t"); rows != len(turns) || distinct != rows {
+			t.Errorf("%d rows were sent, and the table has %d with %d keys", len(turns), rows, distinct)
 		}
 	}, fewBackends...)
 }

@@ -67,13 +67,12 @@ type Backend struct {
 	// Barrier serves where the backend's role has no right to one of its own. It may be nil.
 	Barrier *barrier.Barrier
 
-	conn        *backend.Conn
-	patience    Patience
-	limited     bool // the connection has a deadline
-	lost        bool
-	blind       bool // its role may not see the server's locks
-	flushedWith backend.Settings
-	loaded      int64 // when it had last read the server's configuration
+	conn     *backend.Conn
+	patience Patience
+	limited  bool // the connection has a deadline
+	lost     bool
+	blind    bool  // its role may not see the server's locks
+	loaded   int64 // when it had last read the server's configuration
 
 	prepared map[*Statement]*prepared
 	queries  map[string]*Statement // by text, those that mean the same under any settings

@@ -70,8 +70,6 @@ type Result struct {
 	Rows [Encodings]int
 	// Folded counts those that have shared an update; see plan.Fold.
 	Folded int
-	// Switched says that its backend had other settings for the flush before.
-	Switched bool
 	// NoTurn says that it has failed for want of its turn.
 	NoTurn bool
 	// Wary says of one that has failed that it hardly waited, whatever its LockWait.
@@ -84,14 +82,11 @@ func (r *Result) TimedOut() bool {
 }
 
 // Flush runs job.
-func (b *Backend) Flush(job *Job) (result Result) {
+func (b *Backend) Flush(job *Job) Result {
 	if job.Units {
-		result = b.flushUnits(job)
-	} else {
-		result = b.flushRows(job)
+		return b.flushUnits(job)
 	}
-	result.Switched, b.flushedWith = b.flushedWith != b.conn.Settings(), b.conn.Settings()
-	return result
+	return b.flushRows(job)
 }
 
 func (b *Backend) flushRows(job *Job) Result {
