@@ -36,7 +36,7 @@ var builtins = func() map[string]conduct {
 	table := map[string]conduct{
 		"currval": {kinds: varies | ReadsDraws}, "lastval": {kinds: varies | ReadsDraws},
 		"nextval": {kinds: varies | Draws}, "setval": {kinds: varies | Draws}, "set_config": {kinds: varies},
-		"pg_input_is_valid": {kinds: varies}, "pg_input_error_info": {kinds: varies},
+		"pg_input_is_valid": {kinds: varies}, "pg_input_error_info": {kinds: varies}, "statement_timestamp": {kinds: varies | TimesStatement},
 	}
 	var section conduct
 	for line := range strings.Lines(builtinsText) {

@@ -66,6 +66,7 @@ const (
 	Attaches                                     // defines a view, trigger, rule, policy or domain, which a statement that stores nothing can run
 	KeepsStyle                                   // has KeepsTypes, and a body in a domain's check may mean something else under other settings or another role
 	Lowers                                       // has Relaxes, and may give synchronous_commit a level that is not durable
+	TimesStatement                               // calls statement_timestamp()
 
 	escapes   // turns standard_conforming_strings off
 	miscounts // may count a row for which nothing is logged

@@ -75,7 +75,7 @@ func (s *session) forwardQuery(implicit, first bool) error {
 	} else if replacement != nil {
 		st = replacement
 	}
-	if first && s.inserts(st) && !st.Summary.Params {
+	if first && s.inserts(st) && !st.Summary.Params && !s.resolve(st, nil).Kinds.Has(plain.TimesStatement) {
 		l.lone = loneQuery
 		return s.forwardConverted()
 	}
@@ -108,7 +108,7 @@ func (s *session) forwardQuery(implicit, first bool) error {
 }
 
 // forwardConverted sends a Query of one statement in the extended protocol. Only there does its commit
-// have a message of its own, so that an error ahead of it proves that nothing was committed.
+// have a message of its own, so that an error ahead of it proves that nothing was committed. Its statement_timestamp() is later than now().
 func (s *session) forwardConverted() error {
 	l := s.link
 	if err := s.admit(&s.query, nil); err != nil {

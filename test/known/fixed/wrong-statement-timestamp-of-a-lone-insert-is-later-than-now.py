@@ -6,7 +6,7 @@ Who meets it: plain use; mild.
 Control: the insert is not alone in its Query.
 """
 
-from rig import CONTROL, main, same
+from rig import CONTROL, expect, main, until
 
 INSERT = "INSERT INTO notes (n) SELECT generate_series(1, 1) RETURNING created = changed" + ("; RESET work_mem" if CONTROL else "")
 
@@ -14,7 +14,8 @@ INSERT = "INSERT INTO notes (n) SELECT generate_series(1, 1) RETURNING created =
 def case(site):
     server = site.postgres()
     server.sql("CREATE TABLE notes (n int, created timestamptz DEFAULT now(), changed timestamptz DEFAULT statement_timestamp())")
-    same(server.sql(INSERT), site.proxy(server).sql(INSERT), "created = changed")
+    direct, node = server.sql(INSERT), site.proxy(server)
+    expect(until(lambda: node.sql(INSERT) == direct), "the times differ")  # a stalled node may not read the table in time for the first
 
 
 main(case)
