@@ -14,7 +14,7 @@ func (s *session) meetLoginTrigger() error {
 		return asServerError(err)
 	}
 	s.lease.Attach(held, false)
-	s.link = linkOf(held.Conn)
+	s.link, s.out = linkOf(held.Conn), append(s.out, held.Conn.Greeting...)
 	s.published.backend.Store(held.Conn.PID)
 	s.link.reach.doubted = true
 	s.link.unfit = true // no other client has its startup parameters

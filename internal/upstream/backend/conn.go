@@ -49,6 +49,7 @@ type Process struct {
 	Startup    Startup   // the client's parameters that it logged in with
 	RoleHash   string    // RoleHashSQL at that moment
 	Warnings   string    // the NoticeResponse messages of its admission
+	Greeting   []byte    // those of a login trigger, which are about this login alone
 	Identified bool      // the server asked for nothing, but knows who the proxy is. Only a trial reads it
 	Compiled   any       // what the functions that it has run may have assumed. Sessions keep it up to date
 

@@ -173,6 +173,8 @@ func (c *Conn) nextRequest() (code uint32, data []byte, err error) {
 	}
 }
 
+const maxGreeting = 1 << 20
+
 func (c *Conn) awaitReady() error {
 	for {
 		typ, body, err := c.Next()
@@ -183,8 +185,10 @@ func (c *Conn) awaitReady() error {
 		case wire.MsgErrorResponse:
 			return wire.DecodeError(body)
 		case wire.MsgNoticeResponse:
-			if c.PID == 0 { // later ones are a login trigger's, and about this login alone
+			if c.PID == 0 {
 				c.Warnings += string(wire.Append(nil, typ, body))
+			} else if len(c.Greeting)+len(body) < maxGreeting {
+				c.Greeting = wire.Append(c.Greeting, typ, body)
 			}
 		case wire.MsgBackendKeyData:
 			var key pgproto3.BackendKeyData
