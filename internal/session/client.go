@@ -210,7 +210,10 @@ func (s *session) sendReplies() error {
 // Write sends bytes to the client. A client that stops reading may block its own goroutine for ever, but
 // not a backend.
 func (s *session) Write(p []byte) (int, error) {
-	s.boundWrite()
+	if s.link != nil {
+		s.stall.writes.Add(1)
+		defer s.stall.writes.Add(1)
+	}
 	s.m.pool.Tell(&s.client.Told)
 	n, err := s.memory.Write(p)
 	s.noteWritten(n)
@@ -222,18 +225,4 @@ func (s *session) Write(p []byte) (int, error) {
 		return n, errReset
 	}
 	return n, nil
-}
-
-// boundWrite keeps a write deadline in force while there is a backend. To spare the timer, the deadline is
-// moved only after a tenth of it has passed.
-func (s *session) boundWrite() {
-	limit := s.m.cfg.ClientStallTimeout
-	switch {
-	case s.link == nil && !s.writeBounded.IsZero():
-		s.writeBounded = time.Time{}
-		s.client.Raw.SetWriteDeadline(time.Time{})
-	case s.link != nil && time.Since(s.writeBounded) > limit/10:
-		s.writeBounded = time.Now()
-		s.client.Raw.SetWriteDeadline(s.writeBounded.Add(limit + limit/10))
-	}
 }

@@ -1,6 +1,9 @@
 package session
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // A session does not read its client while it waits for the pool or the server. Directly, a statement whose
 // client has left wastes only its own backend; here it would hold one that others need.
@@ -9,11 +12,14 @@ const (
 	sweptFlag     = 1 << 31 // in published.state: it has not changed since the last sweep
 )
 
-// sweep ends the sessions that have waited for a whole interval and whose clients have left.
+// sweep ends the sessions that have waited for a whole interval and whose clients have left, and those whose clients have stopped reading.
 func (m *Manager) sweep() {
 	var slow []*session
 	m.mu.Lock()
 	for _, s := range m.sessions {
+		if s.stall.lasted(time.Now(), s.socket.Undelivered) > m.cfg.ClientStallTimeout {
+			s.client.Raw.SetWriteDeadline(past())
+		}
 		state := s.published.state.Load()
 		if busy := State(state &^ sweptFlag); busy != Waiting && busy != Active {
 			continue
@@ -32,4 +38,27 @@ func (m *Manager) sweep() {
 			s.abort()
 		}
 	}
+}
+
+// stall follows the writes to a client that holds a backend. The kernel ends one only when much of its buffer is free, which
+// takes a slow reader long.
+type stall struct {
+	writes atomic.Uint32 // odd during one
+
+	// As the last sweep saw them.
+	write       uint32
+	undelivered int
+	since       time.Time
+}
+
+// lasted returns for how long the client has taken nothing of a write.
+func (st *stall) lasted(now time.Time, undelivered func() int) time.Duration {
+	write := st.writes.Load()
+	if write%2 == 0 {
+		return 0
+	}
+	if left := undelivered(); write != st.write || left != st.undelivered {
+		st.write, st.undelivered, st.since = write, left, now
+	}
+	return now.Sub(st.since)
 }

@@ -43,12 +43,11 @@ type session struct {
 	panicked  bool                // in the dock
 	inserting *prepared.Statement // while docked: of the request that the merge engine has
 
-	idleSince    time.Time // kept only while the client has an idle-session timeout
-	writeBounded time.Time // when the write deadline was set; zero if there is none
-	wroteAt      time.Time // of its last reply
-	readBy       time.Time // when even a slow client has read its replies
-	readDelay    readDelay
-	series       *series // nil until a request has passed through
+	idleSince time.Time // kept only while the client has an idle-session timeout
+	wroteAt   time.Time // of its last reply
+	readBy    time.Time // when even a slow client has read its replies
+	readDelay readDelay
+	series    *series // nil until a request has passed through
 
 	// Where the client is in the protocol.
 	tx          byte              // the last ReadyForQuery's status
@@ -93,6 +92,7 @@ type session struct {
 	woken     atomic.Bool
 	cancelled atomic.Bool // a cancel has come since the request began
 	unread    unread
+	stall     stall
 
 	mu         sync.Mutex    // held for as long as a cancel is on its way to the server
 	running    *backend.Conn // where a cancel goes

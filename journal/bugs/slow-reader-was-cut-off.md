@@ -14,4 +14,5 @@ server's timeouts.
 
 **Test.** `TestClientThatReadsTenKilobytesASecondGetsEveryRow` and `TestDumpIntoAStalledPipeFinishes` in test/access.
 
-**Left.** The limit is still on each write and not on progress, so a reader that is some thirty times slower would meet it.
+**Later.** The limit was still on each write, so a reader that was some thirty times slower met it. It now counts from the last change in the socket's unacknowledged bytes, which the node reads each second during a write.
+The test is `TestStallCountsFromTheLastProgress`. On a Unix socket, whose buffer is small, and on a replication connection, the limit is still on each write.
