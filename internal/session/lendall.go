@@ -25,7 +25,8 @@ func (s *session) lendAll() error {
 		return err
 	}
 	for name, st := range s.statements.Named {
-		if s.statements.Copy(st) >= prepared.Unchecked && (st.Source == nil || st.Frozen || slices.Contains(l.lent, name)) {
+		if s.statements.Copy(st) == prepared.Runnable && !l.reach.Kinds.Has(plain.ReadsStatements) ||
+			s.statements.Copy(st) >= prepared.Unchecked && (st.Source == nil || st.Frozen || slices.Contains(l.lent, name)) {
 			continue
 		}
 		lend := func() error { return s.lendAsMade(name, st) }
@@ -37,7 +38,7 @@ func (s *session) lendAll() error {
 		case s.tx == wire.TxOpen && !l.block.closes(), s.tx == wire.TxIdle && l.block == blockOpened:
 			err = s.underSavepoint(atOnce)
 		default:
-			err = s.afterTrial(st, lend)
+			err = s.afterTrial(name, st, lend)
 		}
 		if err != nil {
 			return err
@@ -72,22 +73,30 @@ func (s *session) underSavepoint(queue func() error) error {
 	return s.catchUp()
 }
 
-// trialSQL takes a statement's types and its text, and gives a row if that parses. The closing error takes back its setting.
+// trialSQL takes a statement's name, types and text, prepares it, and gives a row if that parses. The closing error takes back
+// its setting and its locks.
 const trialSQL = `BEGIN PERFORM pg_catalog.set_config('lock_timeout', '1ms', true);
-EXECUTE pg_catalog.concat('PREPARE pgcarpool_trial ', (SELECT pg_catalog.concat('(', pg_catalog.string_agg(t::pg_catalog.regtype::pg_catalog.text, ','), ')')
-FROM pg_catalog.unnest(%s) t HAVING pg_catalog.bool_or(true)), ' AS ', %s); DEALLOCATE pgcarpool_trial; RAISE INFO 'parsed';
+EXECUTE pg_catalog.concat('PREPARE ', %s, (SELECT pg_catalog.concat('(', pg_catalog.string_agg(t::pg_catalog.regtype::pg_catalog.text, ','), ')')
+FROM pg_catalog.unnest(%s) t HAVING pg_catalog.bool_or(true)), ' AS ', %s); RAISE INFO 'parsed';
 RAISE triggered_action_exception; EXCEPTION WHEN OTHERS THEN NULL; END`
 
 // afterTrial is apart for a pipeline's transaction, in which only a block can catch an error.
-func (s *session) afterTrial(st *prepared.Statement, lend func() error) error {
+func (s *session) afterTrial(name classify.Name, st *prepared.Statement, lend func() error) error {
 	if summary := s.summaryOf(st); s.tx != wire.TxIdle || st.Desc == nil || !summary.Plannable || summary.Count != 1 || s.isDated(st) || !s.asciiSafe {
 		return lend()
 	}
 	allowed, err := s.askAhead("SELECT WHERE "+backend.MayRunBlocksSQL, false)
 	if len(allowed) > 0 {
-		trial := fmt.Sprintf(trialSQL, carry.OIDArray(st.Desc.Params), sqltext.QuoteLiteral(string(st.SQL)))
+		s.link.close(wire.KindStatement, name.Bytes(), op{hidden: true})
+		s.statements.SetCopy(st, prepared.Absent)
+		s.link.noteLent(name)
+		trial := fmt.Sprintf(trialSQL, sqltext.QuoteLiteral(sqltext.QuoteIdent(name.String())), carry.OIDArray(st.Desc.Params), sqltext.QuoteLiteral(string(st.SQL)))
 		if parsed, err := s.askAhead("DO "+sqltext.QuoteLiteral(trial), false); len(parsed) == 0 {
 			return err
+		}
+		if !s.link.reach.Kinds.Has(plain.ReadsStatements) { // which must show how it was made, though the locks then stay
+			s.statements.SetCopy(st, prepared.Runnable)
+			return nil
 		}
 	} else if err != nil || s.skipping {
 		return err

@@ -58,6 +58,7 @@ type Copy uint8
 const (
 	Absent    Copy = iota // nothing that is known
 	StandIn               // an empty or rewritten text, which takes the name but must not run again
+	Runnable              // the statement, for functions to run. Its text is not as the client sent it
 	Unchecked             // the statement, whose result DDL may have changed since its own Parse
 	Ready
 )

@@ -1,6 +1,6 @@
-"""A pipeline in autocommit has a client's first call with dynamic SQL, behind another statement.
+"""A pipeline in autocommit has a client's first call with dynamic SQL, behind another statement. It locks no table of that client's prepared statements.
 
-Until its Sync it locks the tables of all that client's prepared statements, so a migration waits. Control: the call comes first.
+Control: the call comes first.
 """
 
 from rig import CONTROL, FLUSH, SYNC, Bind, Execute, Parse, main, same
