@@ -205,6 +205,8 @@ func (s *session) forwardSync() error {
 
 func (s *session) forwardFlush() error {
 	l := s.link
+	s.flushed = true
+	s.noteAnswered()
 	switch {
 	case l == nil:
 	case s.tx == wire.TxIdle && s.midPipeline && !l.bound:

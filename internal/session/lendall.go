@@ -35,7 +35,7 @@ func (s *session) lendAll() error {
 		switch l.withdraw(); { // leave out a statement whose tables are gone or locked
 		case s.mayRunApart():
 			err = s.apart(atOnce)
-		case s.tx == wire.TxOpen && !l.block.closes(), s.tx == wire.TxIdle && l.block == blockOpened:
+		case s.tx == wire.TxOpen && !l.block.closes(), l.block.opens():
 			err = s.underSavepoint(atOnce)
 		default:
 			err = s.afterTrial(name, st, lend)
@@ -82,7 +82,7 @@ RAISE triggered_action_exception; EXCEPTION WHEN OTHERS THEN NULL; END`
 
 // afterTrial is apart for a pipeline's transaction, in which only a block can catch an error.
 func (s *session) afterTrial(name classify.Name, st *prepared.Statement, lend func() error) error {
-	if summary := s.summaryOf(st); s.tx != wire.TxIdle || st.Desc == nil || !summary.Plannable || summary.Count != 1 || s.isDated(st) || !s.asciiSafe {
+	if summary := s.summaryOf(st); s.inBlock() || st.Desc == nil || !summary.Plannable || summary.Count != 1 || s.isDated(st) || !s.asciiSafe {
 		return lend()
 	}
 	allowed, err := s.askAhead("SELECT WHERE "+backend.MayRunBlocksSQL, false)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
@@ -426,7 +427,8 @@ func (s *session) describesEarly(st *prepared.Statement) bool {
 
 func (s *session) mayReturnRows(st *prepared.Statement) bool {
 	if st.Desc == nil {
-		return s.summaryOf(st).Plannable
+		lexer := sqltext.NewLexer(st.SQL, s.dialect)
+		return s.summaryOf(st).Plannable || lexer.Is(lexer.Next(), "show")
 	}
 	return st.Desc.Fields != nil
 }

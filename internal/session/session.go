@@ -52,6 +52,7 @@ type session struct {
 	// Where the client is in the protocol.
 	tx          byte              // the last ReadyForQuery's status
 	midPipeline bool              // extended messages have gone to the backend since then
+	flushed     bool              // the last of them was a Flush
 	skipping    bool              // after an error, messages are dropped until Sync
 	emptyBlock  bool              // see gate.go
 	tidying     *classify.Command // the unnamed statement, if a session that is about to end has accepted it
@@ -201,6 +202,9 @@ func (s *session) serveNext() error {
 		return s.tellDoom()
 	}
 	if s.midPipeline || s.skipping {
+		if s.flushed {
+			s.forgetCancel()
+		}
 		return s.passMessage()
 	}
 	s.beginRequest()
@@ -219,7 +223,12 @@ func (s *session) serveNext() error {
 
 func (s *session) beginRequest() {
 	s.offered, s.idleSince = false, time.Time{}
-	if s.cancelled.Load() {
+	s.forgetCancel()
+}
+
+// forgetCancel drops one that came for earlier messages, or while the client had none unanswered.
+func (s *session) forgetCancel() {
+	if s.flushed = false; s.cancelled.Load() {
 		s.cancelled.Store(s.unread.cancelled.Swap(false))
 		if s.killed.Load() {
 			s.cancelled.Store(true)
