@@ -1,6 +1,6 @@
 # Three differences that became stated limits
 
-A model that compared a node with a direct connection on 18 saw these. Each also shows on a build from before units merged. Each has a script in `test/known/fixed`.
+A model that compared a node with a direct connection on 18 saw these. Each also shows on a build from before units merged. Two are [open cases](bugs/prepared-statements-differ-in-small-ways.md) again.
 
 | Script | Difference | Why it stays |
 |---|---|---|

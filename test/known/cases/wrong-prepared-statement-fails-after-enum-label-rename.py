@@ -1,4 +1,4 @@
-"""A prepared statement names an enum label that is then renamed. It fails at once through a node, and directly after the next ANALYZE.
+"""A prepared statement names an enum label that is then renamed. It fails at once through a node. Directly it runs until the next ANALYZE.
 
 Control: another label is renamed.
 """
@@ -7,7 +7,7 @@ from rig import CONTROL, SYNC, Bind, Execute, Parse, main, same
 
 
 def case(site):
-    server = site.postgres()
+    server = site.postgres(autovacuum="off")
 
     def play(endpoint, name):
         server.sql(f"CREATE TYPE {name} AS ENUM ('open', 'done')", f"CREATE TABLE {name}_task AS SELECT 'open'::{name} AS state")
@@ -16,8 +16,6 @@ def case(site):
         if not (reply := client.send(Parse(f"SELECT count(*) FROM {name}_task WHERE state = 'open'", "count"), run).read()).ok:
             raise RuntimeError(reply)
         server.sql(f"ALTER TYPE {name} RENAME VALUE '{'done' if CONTROL else 'open'}' TO 'other'")
-        if endpoint is server:
-            server.sql(f"ANALYZE {name}_task")
         return client.send(run).read().gist
 
     same(play(server, "one"), play(site.proxy(server), "two"))
