@@ -40,6 +40,15 @@ hold wait 1 ms. Where keys are hot they take turns first, since they could no lo
 
 Flushes aimed at the 25 ms before the check, with the second transaction up to 3 ms behind them, made a victim in 29 of 120 tries before, and in 1 of 120 after, on a busy machine.
 
+| Two nodes, 300 clients, four cores of a very busy machine; thousand rows/s in two runs | Before | After |
+|---|---|---|
+| 100 hot keys | 14.4, 12.4 | 13.9, 11.8 |
+| The same, with a session always near its check | 13.4, 13.1 | 14.2, 10.0 |
+| Plain inserts | 28.9, 20.1 | 29.0, 19.6 |
+| The same, with such a session | 28.1, 26.7 | 27.4, 15.7 |
+
+The machine's load more than doubled during the second runs, so they bound the cost only loosely.
+
 **Left open.** That millisecond; a session with another `deadlock_timeout` than the flush's role has, or one far below a second; and a check that the server runs late.
 
 **Test.** `TestFlushMakesNoBystanderADeadlocksVictim`, with upserts, updates, a trigger, a new key, a parent and units.
