@@ -1,8 +1,8 @@
 # A crowd behind locked rows outlived its lock timeout
 
-Cases: `wrong-crowd-behind-a-locked-row-outlives-its-lock-timeout`, `wrong-crowd-that-updates-a-locked-partition-outlives-its-lock-timeout`, `hang-lock-timeout-ends-few-waits-for-a-locked-table`. Found by models testing locks.
+Cases: `wrong-crowd-behind-a-locked-row-outlives-its-lock-timeout`, `wrong-crowd-that-updates-a-locked-partition-outlives-its-lock-timeout`, `wrong-crowd-behind-a-locked-parent-table-outlives-its-lock-timeout`, `hang-lock-timeout-ends-few-waits-for-a-locked-table`. Found by models testing locks.
 
-**How it shows.** Of 150 rows with a `lock_timeout` of 1 s behind a lock of 6 s, many were stored. The lock was on a parent row, a partition, or the table of a form that was yet to be studied.
+**How it shows.** Of 150 rows with a `lock_timeout` of 1 s behind a lock of 6 s, many were stored. The lock was on a parent row or table, a partition, or the table of a form that was yet to be studied.
 
 **Cause.** The node [counted that timeout](merged-rows-outlived-their-timeouts.md) only at a whole table, since failed tries do not show that a row's lock has stayed in one hand.
 

@@ -1,8 +1,8 @@
 # A short timeout failed rows that needed no lock
 
-Case: `wrong-short-timeout-fails-rows-that-need-no-lock`. Found by a model testing locks under merged writes with triggers. No release had this.
+Cases: `wrong-short-timeout-fails-rows-that-need-no-lock`, `wrong-short-timeout-fails-a-burst-of-inserts-with-a-trigger`. Found by a model testing locks under merged writes with triggers. No release had this.
 
-**How it shows.** A table had a trigger, its clients a `statement_timeout` of 500 ms, and forty of them waited for one locked row. Updates of other rows got 57014.
+**How it shows.** A table had a trigger, its clients a `statement_timeout` of 500 ms, and forty of them waited for one locked row. Updates of other rows got 57014. So did over half of a burst of 600 inserts, with no lock at all.
 
 **Cause.** [Such rows were replayed untried](merged-rows-outlived-their-timeouts.md). A table's replays share a few backends, so free rows timed out behind those that waited there.
 
