@@ -126,11 +126,13 @@ UNION ALL
 SELECT 'operator', concat(oid, ' ', xmin), {{jsonb_build_object('OID', oprcode::oid::int8)}} FROM pg_operator WHERE k.oid <> 0 AND oid = k.oid
 
 -- ts_stat runs a query whose table is not known in advance, and needs no language. That table's owner could make it run code.
--- A version must be the same for all roles.
+-- A version must be the same for all roles. While the table is locked, its locker stands for its rows.
 UNION ALL
-SELECT 'rows', word, {{jsonb_build_object()}} FROM (
+SELECT 'rows', coalesce(
+  (SELECT min(virtualtransaction) FROM pg_lock_status() WHERE relation = c.oid AND mode = 'AccessExclusiveLock'),
+  (SELECT word FROM ts_stat(concat('SELECT array_to_tsvector(ARRAY[concat(0, sum(hashtext(concat(xmin, ctid))))]) FROM ONLY ', c.oid::regclass)))),
+  {{jsonb_build_object()}} FROM (
   SELECT DISTINCT c.oid FROM pg_proc, pg_class c
   WHERE k.form = 'projections' AND proname = 'st_transform' AND prolang = 13 AND relname = 'spatial_ref_sys' AND relnamespace = pronamespace
     AND relkind = 'r' AND NOT relrowsecurity AND has_table_privilege('public', c.oid, 'SELECT') AND has_schema_privilege('public', relnamespace, 'USAGE')
-    AND relowner = proowner OFFSET 0) c,
-  ts_stat(concat('SELECT array_to_tsvector(ARRAY[concat(0, sum(hashtext(concat(xmin, ctid))))]) FROM ONLY ', c.oid::regclass))
+    AND relowner = proowner OFFSET 0) c
