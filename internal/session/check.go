@@ -30,6 +30,7 @@ type counts struct {
 	others   lease.Reads       // of all but relations, as of its last mark
 	drawn    map[uint32]string // the reads of each sequence's page since the mark
 	markedAt plain.Moment
+	keptTill plain.Moment // the server does not zero them by itself before this
 	movedAt  plain.Moment // it has read no definition for a client that is newer than this
 	rereadAt plain.Moment // but for relations, which are no newer than this
 	deniedAt time.Time    // when the server last refused its role the mark
@@ -37,8 +38,10 @@ type counts struct {
 	stamps   lease.Stamps // none is newer than movedAt
 }
 
-// markLife is how long a mark serves for new transactions. A second after it, the server zeroes the counts by itself.
-const markLife = plain.Moment(400 * time.Millisecond)
+const (
+	countsLife = plain.Moment(time.Second)            // from a mark until the server may zero the counts by itself
+	markLife   = plain.Moment(400 * time.Millisecond) // for which a mark serves new transactions
+)
 
 // doubtedSince returns the moment after which a definition must have been verified, for the backend to be known to have it.
 func (s *session) doubtedSince() plain.Moment {
@@ -54,7 +57,7 @@ func (s *session) mark() error {
 	if l.reads != "" && l.markedAt > oldest || s.owns() || time.Since(l.deniedAt) < forbiddenFor {
 		return nil
 	}
-	l.reads, l.markedAt = "", l.began
+	l.reads, l.markedAt, l.keptTill = "", l.began, l.began+countsLife
 	clear(l.drawn)
 	l.undefer()
 	l.executeOwn(lease.Zero, own)

@@ -93,9 +93,10 @@ func (s *session) takeDraws(row []string) {
 func (s *session) probeSequences() error {
 	l := s.link
 	s.m.metrics.probes.sequences.Inc()
-	rows, err := s.askDraws(carry.OnNamed)
+	d := s.narrowDraws()
+	rows, err := s.askDraws(d, carry.OnNamed)
 	if l.drawsLocked && !s.takeSparePin() {
-		rows, err = s.insistOnDrawn()
+		rows, err = s.insistOnDrawn(d)
 	}
 	switch {
 	case l.drawsLocked:
@@ -103,23 +104,23 @@ func (s *session) probeSequences() error {
 		s.sequences = carry.Sequences{}
 		return nil
 	default:
-		s.sequences.Absorb(rows, l.whereDrawn())
+		s.sequences.Absorb(rows, d)
 	}
 	return err
 }
 
 // insistOnDrawn waits briefly for a pin or for the lock's end, before it gives a value up.
-func (s *session) insistOnDrawn() ([][]string, error) {
+func (s *session) insistOnDrawn(d carry.Draws) ([][]string, error) {
 	for began := time.Now(); time.Since(began) < choreTimeout; time.Sleep(pause) {
-		if rows, err := s.askDraws(carry.OnDrawn); !s.link.drawsLocked || s.lease.Count(atOnce()) == nil {
+		if rows, err := s.askDraws(d, carry.OnDrawn); !s.link.drawsLocked || s.lease.Count(atOnce()) == nil {
 			return rows, err
 		}
 	}
-	return s.askDraws(carry.OnNone)
+	return s.askDraws(d, carry.OnNone)
 }
 
-func (s *session) askDraws(insists carry.Insistence) (all [][]string, err error) {
-	for _, part := range s.sequences.ProbeSQL(s.link.whereDrawn(), insists) {
+func (s *session) askDraws(d carry.Draws, insists carry.Insistence) (all [][]string, err error) {
+	for _, part := range s.sequences.ProbeSQL(d, insists) {
 		rows, err := s.ask("SET LOCAL statement_timeout = 0; " + part)
 		if all, s.link.drawsLocked = append(all, rows...), wire.HasCode(err, wire.CodeLockTimeout); err != nil {
 			return all, err
@@ -128,13 +129,25 @@ func (s *session) askDraws(insists carry.Insistence) (all [][]string, err error)
 	return all, nil
 }
 
+// narrowDraws is whereDrawn, less what the idle backend's counts rule out. A loss shows at the next exchange.
+func (s *session) narrowDraws() carry.Draws {
+	l, d := s.link, s.link.whereDrawn()
+	counted := func() bool { return plain.Now() < l.keptTill }
+	if sql := s.sequences.NarrowingSQL(d); sql != "" && counted() && !l.detached && s.holds&carry.Unread == 0 {
+		if rows, _ := s.ask("SET LOCAL statement_timeout = 0; " + sql + " WHERE " + lease.UnzeroedSQL); len(rows) > 0 && counted() {
+			d.Narrow(rows[0], s.holds != 0)
+		}
+	}
+	return d
+}
+
 func (s *session) awaitsDraws() bool {
 	return s.lease.Phase() == lease.Pinned && s.link.drawsLocked && s.between()
 }
 
 // retryDraws gives up such a pin if the lock has gone.
 func (s *session) retryDraws() error {
-	if _, _ = s.askDraws(carry.OnNamed); s.link.drawsLocked { // any other failure shows again
+	if _, _ = s.askDraws(s.link.whereDrawn(), carry.OnNamed); s.link.drawsLocked { // any other failure shows again
 		return nil
 	}
 	s.lease.Run()

@@ -42,13 +42,16 @@ func (s *session) surveySequences(st *prepared.Statement, v *plain.Verdict, earl
 	l.survey.Commits = summary.Has(classify.Commit, classify.Rollback) || slices.ContainsFunc(summary.SequenceCalls, inBlock)
 	d := l.whereDrawn()
 	d.Drops = d.Drops && (l.ended || l.failed || l.reach.Kinds.Has(plain.Definitions))
+	if !l.ended && !byItself && s.holds&carry.Unread == 0 { // the counts cover all that has run
+		l.survey.DroppedEarlier, d.Drops = d.Drops, false
+	}
 	if sql := s.sequences.NamesSQL(st.SQL, summary); sql != "" {
 		if rows, err = s.askAhead(sql, byItself); rows == nil {
 			return err
 		}
 		l.survey.TakeNames(rows, len(summary.SequenceCalls))
 	}
-	if rows, err = s.askAhead(s.sequences.SurveySQL(&l.survey, d, s.holds != 0, byItself), byItself); rows != nil {
+	if rows, err = s.askAhead(s.sequences.SurveySQL(&l.survey, d, s.holds, byItself), byItself); rows != nil {
 		l.survey.Take(rows, d, byItself)
 		l.survey.Bound = s.boundOf(st, v, byItself)
 	}

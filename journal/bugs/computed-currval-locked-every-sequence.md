@@ -6,8 +6,9 @@ Case: `wrong-computed-currval-locks-every-known-sequence-and-fills-the-lock-tabl
 
 **Cause.** The survey tried each sequence that a call might mean, and such a lock lasts until the transaction ends.
 
-**Fix.** It tries about 64. The counts of pages read show any other draw of the lease. A pinned backend's counts may have started again, so its client gets only the values that were tried: the latest, and those that it names.
+**Fix.** It tries about 64. The counts of pages read show any other draw of the lease. A pinned client's values are read back after each transaction, so that holds for it too.
+It does not for an owner, nor for a draw from a pinned backend's cache. Those get only the values that were tried: the latest, and those that the call names.
 
-**Cost.** A pinned client's call with a computed name fails with 55000 for an older sequence: `wrong-pinned-clients-computed-currval-fails-past-64-sequences`. The released version could give a value there, but did not know it to be current.
+**Cost.** Their call with a computed name fails with 55000 for an older sequence: `wrong-owners-computed-currval-fails-past-64-sequences`. At first any pinned client's did (`wrong-pinned-clients-computed-currval-fails-past-64-sequences`). The released version could give a value there, but did not know it to be current.
 
-**Test.** `TestCurrvalLocksFewOtherSequences`.
+**Test.** `TestCurrvalLocksFewOtherSequences` and `TestPinnedClientHasCurrvalOfManySequences`.

@@ -14,9 +14,8 @@ for the transaction, `pgcarpool.reads`, where the call finds them.
 **Cost.** One block on the server for each such statement, and no round trip.
 
 **Still open.** The sign can be [missing too](lastval-outlived-its-end-in-a-query.md).
-A page that is read without a draw in the call's own statement, by a function, or ahead of an `EXECUTE` still gives 55000, as does
-[a draw that may have been dropped](unconfirmed-sequence-values-were-kept.md) (`wrong-lastval-fails-beside-setval`). About 3,600 random queries of such statements, on each of 15 and 18, gave no wrong value.
+A page that is read without a draw in the call's own statement, by a function, or ahead of an `EXECUTE` still gives 55000 (`wrong-lastval-fails-beside-setval`). About 3,600 random queries of such statements, on each of 15 and 18, gave no wrong value.
 
-**Tried.** Keeping `lastval()` after DDL and an insert ends that one 55000, and gives an old ID once the insert's sequence has been dropped. Not kept.
+**Tried.** Keeping `lastval()` after DDL and an insert ends that one 55000, and gives an old ID once the insert's sequence has been dropped. [The backend's counts now tell which](lastval-was-forgotten-after-harmless-ddl.md).
 
 **Test.** In test/sessions/testdata/sequences.txt, "a query that changes or looks at a sequence ahead of its call" and the script after it.

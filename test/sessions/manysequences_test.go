@@ -80,3 +80,20 @@ func TestCurrvalOfARenamedOneOfManySequences(t *testing.T) {
 		expectValues(t, drawnFromMany(t, pg), "ALTER SEQUENCE many100_id_seq RENAME TO renamed; SELECT currval('renamed')", "1")
 	})
 }
+
+func TestPinnedClientHasCurrvalOfManySequences(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		c := drawnFromMany(t, pg)
+		c.MustQuery(t, "SELECT pg_advisory_lock(1)")
+		for drawn := range 3 {
+			expectValues(t, c, "SELECT sum(currval(seqrelid)) FROM pg_sequence WHERE seqrelid::regclass::text LIKE 'many%'", strconv.Itoa(manySequences+drawn))
+			c.MustQuery(t, "SELECT nextval('many0_id_seq')")
+		}
+
+		// No count shows a draw from the backend's cache.
+		c.MustQuery(t, "CREATE SEQUENCE cached CACHE 10; SELECT nextval('cached')")
+		c.MustQuery(t, "SELECT "+strings.Join(forSequences("nextval('many%d_id_seq')"), "+"))
+		expectValues(t, c, "SELECT nextval('cached'), currval('cach' || 'ed')", "2|2")
+	})
+}

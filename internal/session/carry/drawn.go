@@ -51,6 +51,34 @@ type Draws struct {
 	Named   []uint32
 	Unnamed bool // and anywhere else
 	Drops   bool // and the sequence may be gone, which leaves no sign of the draw
+
+	counted bool // of the session's sequences, it is only in those of read
+	read    []uint32
+}
+
+// noneDroppedSQL is true if the backend has made and dropped no sequence since its counts were zeroed.
+const noneDroppedSQL = "pg_catalog.int84eq(GREATEST(pg_catalog.pg_stat_get_xact_tuples_inserted(2224::pg_catalog.oid), " +
+	"pg_catalog.pg_stat_get_xact_tuples_deleted(2224::pg_catalog.oid)), 0)"
+
+// NarrowingSQL returns the query for Narrow, if that may spare a probe much, or save a value.
+func (q *Sequences) NarrowingSQL(d Draws) string {
+	if (!d.Drops || !q.Any()) && (!d.Unnamed || len(q.current) <= fewSequences) {
+		return ""
+	}
+	return "SELECT " + noneDroppedSQL + ", pg_catalog.array_to_string(ARRAY(SELECT s FROM pg_catalog.unnest(" + OIDArray(oidsOf(q.current)) +
+		") s WHERE pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(s), 0)), ' ')"
+}
+
+// Narrow takes that query's row, from a backend whose counts cover the transaction. A pinned one may have drawn from its cache, which no count shows.
+func (d *Draws) Narrow(row []string, pinned bool) {
+	if row[0] != "t" {
+		return
+	}
+	d.Drops, d.counted = false, !pinned
+	for text := range strings.FieldsSeq(row[1]) {
+		v, _ := parseValue(text)
+		d.read = append(d.read, v.OID)
+	}
 }
 
 // Insistence says for which locked sequences a probe fails. It forgets the values of all others that are locked.
@@ -74,7 +102,9 @@ func (q *Sequences) ProbeSQL(d Draws, insists Insistence) (parts []string) {
 		body += fmt.Sprintf(currvalLoop, lastSQL, namedLocked)
 	}
 	var known []uint32
-	if d.Unnamed {
+	if d.Unnamed && d.counted {
+		known = d.read
+	} else if d.Unnamed {
 		known = oidsOf(q.current)
 	}
 	addFew := func(oids []uint32, locked string) (rest []uint32) {
@@ -132,24 +162,6 @@ func (q *Sequences) Absorb(rows [][]string, d Draws) {
 	}
 	if d.Drops && !drewLast {
 		q.last = merge.SequenceValue{}
-	}
-	if d.Unnamed {
-		q.ration()
-	}
-}
-
-// A probe for unnamed draws tries each of the session's values. Past manySequences, it may do that only so often.
-const manySequences, costlyProbes = 256, 16
-
-// ration counts such a probe, and forgets the oldest values if they have cost too many.
-func (q *Sequences) ration() {
-	if len(q.current) <= manySequences {
-		return
-	}
-	if q.probes = (q.probes + 1) % costlyProbes; q.probes == 0 {
-		for _, oid := range oidsOf(q.current[:len(q.current)-manySequences]) {
-			q.forget(oid)
-		}
 	}
 }
 

@@ -17,7 +17,6 @@ import (
 type Sequences struct {
 	current []merge.SequenceValue // the latest last
 	last    merge.SequenceValue   // its OID is zero if the sequence is not known
-	probes  int                   // of more than manySequences, since those were last cut
 }
 
 // Any reports whether there is a value to fall back on.
@@ -118,8 +117,11 @@ func (q *Sequences) lastvalWhen(call classify.SequenceCall, site *Site) string {
 	site.Renewed = site.Renewed && q.last.OID != 0 // or a setval may have changed it unseen
 	test, ok := site.lacksLast(call)
 	held := func(v merge.SequenceValue) bool { return !site.lacked(v.OID) }
+	if site.Dropped || site.DroppedEarlier {
+		test, ok = noneDroppedSQL+" AND "+test, ok && site.reads != nil
+	}
 	switch {
-	case !ok, site.Dropped, q.last.OID == 0 && (!q.last.Readable || slices.ContainsFunc(q.current, held)):
+	case !ok, q.last.OID == 0 && (!q.last.Readable || slices.ContainsFunc(q.current, held)):
 		return ""
 	case q.last.OID == 0:
 		return " WHEN " + test + " THEN " + valueSQL(q.last)

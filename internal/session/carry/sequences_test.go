@@ -30,13 +30,14 @@ func TestRepeatedProbesDoNotGrowWithTheSequences(t *testing.T) {
 		q.Drew([]merge.SequenceValue{{OID: 20_000 + oid, Value: 1, Readable: true}})
 	}
 	d := Draws{Unnamed: true}
-	if q.Absorb(nil, d); len(q.current) != 2000 {
-		t.Errorf("one probe left %d values", len(q.current))
-	}
 	for range 20 {
 		q.Absorb(nil, d)
 	}
-	if parts := len(q.ProbeSQL(d, OnNone)); parts > 4 {
+	if len(q.current) != 2000 {
+		t.Errorf("the probes left %d values", len(q.current))
+	}
+	d.Narrow([]string{"t", "20000 20007"}, false)
+	if parts := len(q.ProbeSQL(d, OnNone)); parts > 1 {
 		t.Errorf("a probe has %d parts", parts)
 	}
 }

@@ -25,6 +25,8 @@ type Survey struct {
 	Discarded bool // DISCARD SEQUENCES comes ahead of the statement's EXECUTE
 	Renewed   bool // RenewalSQL or LacksNoneSQL comes just before the statement, unless that is its Query's first
 
+	DroppedEarlier bool // as Dropped, by an earlier statement of the transaction
+
 	// reads has the count for each sequence that the backend has no value of. Under zero is their sum, if it has
 	// no lastval. If the server cannot tell, it is nil, and only the proof can rule out a draw.
 	reads map[uint32]int64
@@ -44,6 +46,8 @@ type Survey struct {
 const SurveyableSQL = `SELECT pg_catalog.current_setting('track_counts')::pg_catalog.bool
 AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_get_xact_blocks_fetched(pg_catalog.oid)', 'EXECUTE')
 AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_get_xact_tuples_returned(pg_catalog.oid)', 'EXECUTE')
+AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_get_xact_tuples_inserted(pg_catalog.oid)', 'EXECUTE')
+AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_get_xact_tuples_deleted(pg_catalog.oid)', 'EXECUTE')
 AND pg_catalog.has_function_privilege('pg_catalog.pg_stat_force_next_flush()', 'EXECUTE')
 AND ` + backend.MayRunBlocksSQL + `,
 COALESCE(pg_catalog.to_regprocedure('currval(pg_catalog.text)'), pg_catalog.to_regprocedure('currval(varchar)')) IS NOT NULL`
@@ -101,21 +105,30 @@ WHERE pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid()) AND pg_catalog.texteq(
 // SurveySQL returns a survey of a backend that may have drawn as d says. If it is a transaction by itself, the counts
 // may start again behind it, so it sees that they do.
 //
-// Only a few sequences are tried in any case, since each keeps a lock. The counts show all other draws, unless the backend is pinned
-// and may have drawn before they last started. Then the others are left to the server.
-func (q *Sequences) SurveySQL(s *Survey, d Draws, pinned, byItself bool) string {
-	all, tried := oidsOf(q.current), lastOf(d.Named, fewSequences)
-	if pinned {
+// Only a few sequences are tried in any case, since each keeps a lock. The counts show all other draws, but for those from a pinned
+// backend's cache, and those that were not read back before the counts last started. Such sequences are left to the server.
+func (q *Sequences) SurveySQL(s *Survey, d Draws, holds Holds, byItself bool) string {
+	oids, tried := oidsOf(q.current), lastOf(d.Named, fewSequences)
+	if holds != 0 {
 		tried = q.likeliest(s.named)
-		all = slices.DeleteFunc(all, func(oid uint32) bool { return !slices.Contains(tried, oid) })
 	} else if d.Unnamed {
 		tried = q.likeliest(nil)
 	}
-	if byItself {
-		return fmt.Sprintf(surveySQL, OIDArray(all), OIDArray(tried), "0", "0", tellSQL) + "; SELECT pg_catalog.pg_stat_force_next_flush()"
+	all := OIDArray(oids)
+	if holds&(Owner|Unread) != 0 {
+		all = OIDArray(slices.DeleteFunc(oids, func(oid uint32) bool { return !slices.Contains(tried, oid) }))
+	} else if holds != 0 && len(oids) > fewSequences {
+		all = fmt.Sprintf(uncachedSQL, all, OIDArray(tried))
 	}
-	return fmt.Sprintf(surveySQL, OIDArray(all), OIDArray(tried), readsSQL("s"), s.sumSQL(), tellSQL)
+	if byItself {
+		return fmt.Sprintf(surveySQL, all, OIDArray(tried), "0", "0", tellSQL) + "; SELECT pg_catalog.pg_stat_force_next_flush()"
+	}
+	return fmt.Sprintf(surveySQL, all, OIDArray(tried), readsSQL("s"), s.sumSQL(), tellSQL)
 }
+
+// uncachedSQL has those of some sequences that have no cache, or are among some others.
+const uncachedSQL = `ARRAY(SELECT seqrelid FROM pg_catalog.pg_sequence WHERE seqrelid OPERATOR(pg_catalog.=) ANY (%s)
+AND (pg_catalog.int84eq(seqcache, 1) OR seqrelid OPERATOR(pg_catalog.=) ANY (%s)))`
 
 // LacksAny reports whether the backend was found to lack a value.
 func (s *Survey) LacksAny() bool { return len(s.reads) > 0 }

@@ -105,6 +105,9 @@ var (
 // Begin is the commonest BEGIN.
 var Begin = Statement{11, "BEGIN"}
 
+// UnzeroedSQL is true if the counts still have the scans of the last Mark.
+var UnzeroedSQL = "pg_catalog.int84gt(LEAST(" + scans(catalogs...) + "), 0) AND pg_catalog.texteq(pg_catalog.current_setting('track_counts'), 'on')"
+
 // A mark begins the counts anew. It is Zero in one transaction, and then Unhindered and Mark in another.
 var (
 	Zero = Statement{0, "SELECT NULL, " + rolesSQL + ", pg_catalog.pg_stat_force_next_flush()"}
@@ -113,7 +116,7 @@ var (
 	Unhindered = Statement{1, "SELECT WHERE pg_catalog.concat(pg_catalog.set_config('jit', 'off', true), pg_catalog.set_config('lock_timeout', '10', true)) IS NULL"}
 
 	Mark = Statement{2, "SELECT CASE WHEN pg_catalog.int4ne(pg_catalog.num_nulls(" + scanSQL + "), 0) THEN NULL" +
-		" WHEN pg_catalog.int84gt(LEAST(" + scans(catalogs...) + "), 0) THEN " + readsSQL + " END, " + rolesSQL +
+		" WHEN " + UnzeroedSQL + " THEN " + readsSQL + " END, " + rolesSQL +
 		", pg_catalog.set_config('search_path', NULL, true), " + othersSQL}
 )
 

@@ -1,0 +1,52 @@
+"""`lastval()` failed with 55000 after DDL that only might have dropped a sequence, such as CREATE SCHEMA in a function. After a real drop it must fail.
+
+Control: only the real drops.
+"""
+
+import contextlib
+import time
+
+from rig import CONTROL, expect, main, same
+
+DROPS = [
+    ["CREATE TABLE b (id serial); INSERT INTO b DEFAULT VALUES; DROP TABLE b; SELECT lastval()"],
+    ["BEGIN; CREATE TABLE b (id serial); INSERT INTO b DEFAULT VALUES; ROLLBACK", "SELECT lastval()"],
+    ["BEGIN; SAVEPOINT a; CREATE TABLE b (id serial); INSERT INTO b DEFAULT VALUES; ROLLBACK TO a", "SELECT lastval()"],
+    ["DO $$BEGIN PERFORM nextval('old'); DROP SEQUENCE old; END$$", "SELECT lastval()"],
+    ["DO $$BEGIN PERFORM nextval('old'); DROP SEQUENCE old; END$$; SELECT lastval()"],
+]
+OTHERS = [
+    ["CREATE TABLE b (n int); INSERT INTO b VALUES (1); DROP TABLE b; SELECT lastval()"],
+    ["BEGIN; CREATE TABLE b (n int); INSERT INTO b VALUES (1); DROP TABLE b", "SELECT lastval()"],
+    ["BEGIN; CREATE TABLE b (n int); INSERT INTO b VALUES (1); ROLLBACK", "SELECT lastval()"],
+    ["SELECT 2; CREATE SCHEMA s", "SELECT lastval()"],
+    ["DO $$BEGIN EXECUTE 'CREATE SCHEMA s'; END$$", "SELECT lastval()"],
+    ["DO $$BEGIN CREATE SCHEMA s; END$$; SELECT lastval()"],
+]
+
+
+def case(site):
+    server = site.postgres(fsync="off")
+    server.sql("CREATE SEQUENCE own")
+    node = site.proxy(server)
+
+    def play(endpoint, requests):
+        server.sql("DROP SCHEMA IF EXISTS s; CREATE SEQUENCE IF NOT EXISTS old")
+        with contextlib.closing(endpoint.wire()) as client:
+            own = client.must("SELECT nextval('own')")
+            *_, last = map(client.query, requests)
+            return last.code or last.rows == own
+
+    def forgets_quickly(requests):
+        """After a second the value is still forgotten, as in wrong-lastval-is-forgotten-after-slow-ddl."""
+        began, answer = time.monotonic(), play(node, requests)
+        expect(answer in (True, "55000"), f"{requests}: {answer}")
+        return answer == "55000" and time.monotonic() - began < 0.5
+
+    for requests in DROPS:
+        same(play(server, requests), play(node, requests), requests)
+    for requests in [] if CONTROL else OTHERS:
+        expect(play(server, requests) is True and not all(forgets_quickly(requests) for _ in range(4)), f"55000 after {requests}")
+
+
+main(case)
