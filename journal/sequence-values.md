@@ -40,6 +40,23 @@ a default of another table, or a function that draws nothing itself, may read th
 So one unused function would limit a whole database to as many writers as there are pins. Nor is it exact: a function that is created after the draw, or that builds its SQL,
 is not seen. Today's error comes at the first try, every time, and stores nothing wrong. It was not kept, and the case stays open.
 
+### Planting on demand, built
+
+[plant-on-demand.patch](plant-on-demand.patch) runs the `ALTER SEQUENCE` only ahead of a statement whose stored code is proved to call `currval` or `lastval`, in a transaction that has not drawn. It makes the case right.
+Four clients then inserted a parent and a child, whose trigger calls `currval` if it is given no parent. Twelve bystanders inserted parents. Each cell is one run of 3 s on PostgreSQL 18, on a busy machine.
+
+| The four | Today | With the patch | Bystanders' rows today | With the patch |
+|---|---|---|---|---|
+| Own the sequence | 55000 | 427 right, of 427 | 10,102 | 9,779 |
+| Have all rights to it | 55000 | 55000 | 9,467 | 13,835 |
+| Own it, beside one open transaction that has drawn | 55000 | 3 right, of 71 | 11,434 | **533** |
+| The same, but give the parent, so that nothing calls `currval` | 1,829 right | 86 right | 10,408 | **513** |
+
+So the error would come only under load, and an application that works today would slow twentyfold, with all others on its table. It was not kept.
+Planting only once a login has met the error spares the last row, but not the third, and still fails first. Pinning such a login's clients has the limit of the section above.
+
+No exact fix is left. The value must be in one backend's private memory, and only a change of the shared sequence or that lock puts it there. So each client that may ask needs a backend of its own.
+
 ## When may a rewritten call use the session's value?
 
 Only while the backend has none. An expression cannot catch the error that shows this, so there must be another sign of a draw.

@@ -34,3 +34,6 @@ These we judged from PostgreSQL 19's source, and built nothing.
 - `guc.c` removes a setting in one place, `MarkGUCPrefixReserved`, which only a library calls for its own prefix. So a backend that has had a name reads it as `''` for good.
   While the server refuses the login, a client gets such a backend or none. A direct client would have gone on, so it gets one. No value is passed on.
 - A function is compiled again only if its row in `pg_proc` has changed (`funccache.c`), and a transaction cannot move. The call is refused before it runs.
+
+A third model read all of these attempts, and found none left to try. The last two have the cases `leak-settings-name-reaches-others-while-logins-are-refused` and `wrong-variable-conflict-set-late-is-refused`,
+and C that is believed has `wrong-c-function-that-claims-to-be-stable-hides-its-draw`.

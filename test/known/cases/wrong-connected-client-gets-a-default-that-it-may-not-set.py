@@ -1,6 +1,6 @@
 """A role gets a default that it may not set itself, such as `temp_file_limit`. Its connected clients have that on new backends.
 
-Control: it has the right to set that.
+They also read a new custom default as '', and not as NULL. Control: it has the right to set that.
 """
 
 from rig import CONTROL, main, same

@@ -18,7 +18,8 @@ def case(site):
         return second.query("SELECT pick('variable')")
 
     same(play(server, False).gist, play(site.proxy(server), False).gist)
-    same("0A000", play(site.proxy(server), True).code)
+    if (late := play(site.proxy(server), True)).code != "0A000":  # which is wrong-variable-conflict-set-late-is-refused
+        same(play(server, True).gist, late.gist)
 
 
 main(case)
