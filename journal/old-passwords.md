@@ -58,7 +58,7 @@ The five cases are back. One, and that of the stale type, are [fixed](bugs/only-
 
 | Case | Why it is open |
 |---|---|
-| `wrong-restart-ends-idle-client-with-older-password` | A restart ends a direct client too, so an operator may use it as a purge. Keeping the client would keep an intruder |
+| `wrong-restart-ends-idle-client-with-older-password` | No bug, and now `limit-restart-ends-a-client-with-an-old-password`. A restart ends a direct client too, so an operator may use it as a purge. Keeping the client would keep an intruder |
 | `wrong-new-password-ends-clients-whose-role-has-no-backend` | A purge that finds no backend changes nothing on the server. So the node sees the same with and without one, and must end the client in both |
 | `wrong-pins-end-the-other-clients-of-an-expired-password` | Each pin needs a backend that was opened while the password worked. Any client may come to need one, so that is a backend for each client |
 | `wrong-tenant-without-a-backend-is-ended-after-password-change` | The same for each set of startup options. Reserving the whole budget only moves the threshold. Giving another backend the options by `SET` makes `RESET` drop the tenant, which is a wrong answer in place of a refusal |

@@ -26,6 +26,10 @@ func (a Adviser) judgeIn(ctx context.Context, database string, statements []*sta
 	defer conn.Quit()
 	leave := a.Pool.Join(login, new(pool.Told), func() {})
 	defer leave()
+	role := login.User
+	if rows, _ := a.Pool.ScriptAs(ctx, login, "SELECT CURRENT_USER"); len(rows) == 1 { // an error shows again below
+		role = rows[0][0]
+	}
 	var prover plain.Prover
 	prover.Vouch(a.Vouched)
 
@@ -37,7 +41,7 @@ func (a Adviser) judgeIn(ctx context.Context, database string, statements []*sta
 			continue
 		}
 		sql := mend(st.SQL)
-		a.explain(ctx, st, sql)
+		a.explain(ctx, st, sql, role)
 		claim := plain.Parse([]byte(sql), dialect, nil)
 		proved, verdicts = append(proved, st), append(verdicts, prover.Prove(&claim, nil, func() []string { return []string{plain.Unknown} }))
 	}
@@ -63,12 +67,13 @@ func mend(sql string) string {
 
 // explain asks as the statement's role, since rights and row security count. That can run the role's own functions,
 // which could undo a SET ROLE. So only the login's own statements are tried.
-func (a Adviser) explain(ctx context.Context, st *statement, sql string) {
-	if st.Role != a.Upstream.Own().User {
+func (a Adviser) explain(ctx context.Context, st *statement, sql, defaultRole string) {
+	user := a.Upstream.Own().User
+	if st.Role != user && st.Role != defaultRole {
 		st.unknown = "it is another role's; run advise as " + st.Role
 		return
 	}
-	x, err := a.Engine.Explain(ctx, backend.Login{Database: st.Database, User: st.Role}, a.Settings, sql)
+	x, err := a.Engine.Explain(ctx, backend.Login{Database: st.Database, User: user}, a.Settings, sql)
 	if err != nil {
 		st.unknown = err.Error()
 	} else if i := slices.IndexFunc(x.Causes, func(c *plan.Refusal) bool { return c.Unread }); i >= 0 {

@@ -24,6 +24,9 @@ const (
 	extensionSQL = `SELECT extnamespace::pg_catalog.regnamespace, pg_catalog.current_setting('pg_stat_statements.track_utility', true)
 FROM pg_catalog.pg_extension WHERE extname = 'pg_stat_statements'`
 
+	// defaultRoleSQL takes the role under which the login's statements are booked, if it may see no other's.
+	defaultRoleSQL = `SELECT WHERE CASE WHEN NOT pg_has_role('pg_read_all_stats', 'USAGE') THEN set_config('role', NULL, false) IS NULL END`
+
 	// statementsSQL takes the extension's schema. The last condition leaves out this program's own queries.
 	// Applications name pg_catalog too: sqlc does in its casts.
 	statementsSQL = `SELECT pg_catalog.json_build_object('Database', datname, 'Role', rolname, 'SQL', query,
@@ -68,7 +71,7 @@ func (st *statement) begins() bool {
 }
 
 func readStatistics(ctx context.Context, conn *backend.Conn) (*Report, error) {
-	extension, err := conn.Script(ctx, "SET client_encoding = UTF8; "+extensionSQL)
+	extension, err := conn.Script(ctx, "SET client_encoding = UTF8; "+extensionSQL+"; "+defaultRoleSQL)
 	if err != nil || len(extension) == 0 {
 		return nil, cmp.Or(err, errNoExtension)
 	}

@@ -141,6 +141,9 @@ func (u *Upstream) enrol(ctx context.Context, c *Conn, hostIndex int, began uint
 	if !u.knows(c) {
 		u.electing.Lock()
 		defer u.electing.Unlock()
+		if m := u.Memory(); !c.own && m.Address != "" && m.Timeline == 0 { // or the next primary would have to tell it to the proxy's own login
+			c.lineage.timeline = 0
+		}
 		if u.Generation() == began {
 			next := Appointment{c.place(), c.server.started}
 			if err = u.announce(ctx, next); err == nil {

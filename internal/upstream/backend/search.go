@@ -14,6 +14,7 @@ import (
 type DialOptions struct {
 	Params  Settings // further startup parameters
 	MayMove bool     // the operator allows the node to leave its cluster for another
+	Patient bool     // it is for connected clients, who wait out a failover
 	visits  bool
 }
 
@@ -85,6 +86,9 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 		u.split = err
 		u.mu.Unlock()
 	}
+	if s.Patient && kind != Own && u.refusesAll(ctx, s.primary.address, err) {
+		return nil, errFence
+	}
 	if err != nil || s.visits {
 		return best.conn, err
 	}
@@ -92,6 +96,23 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 		u.noteSearch(ctx, &s, answers)
 	}
 	return u.enrol(ctx, best.conn, best.index, generation)
+}
+
+var errFence = errors.New("the primary refuses the proxy's own login too, so it may have been fenced")
+
+// refusesAll reports whether one of several hosts has shut out a client's login, and the proxy's own in the same way.
+func (u *Upstream) refusesAll(ctx context.Context, address string, err error) bool {
+	t := u.target.Load()
+	h, listed := t.hostAt(address)
+	r, refused := errors.AsType[*Refusal](err)
+	if !refused || !listed || len(t.hosts) == 1 || r.Err.Code != "28000" && r.Err.Code != "55000" {
+		return false
+	}
+	c, err := u.dialHost(ctx, t, h, t.own, Own, Settings{})
+	if err == nil {
+		c.Quit()
+	}
+	return wire.HasCode(err, r.Err.Code) || ctx.Err() != nil // as when the node has moved meanwhile
 }
 
 // noteSearch takes the answers from which a new primary has been chosen.

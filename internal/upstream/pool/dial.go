@@ -81,7 +81,7 @@ func (p *Pool) run(d *dial) {
 	if d.victim != nil {
 		d.victim.conn.Quit()
 	}
-	options := backend.DialOptions{Params: d.params, MayMove: d.paused}
+	options := backend.DialOptions{Params: d.params, MayMove: d.paused, Patient: !d.request.fresh || d.request.gentle && d.request.queue.defaults != nil}
 	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, options)
 	if p.kinMakeRoom(d.slot.group.key, err) {
 		conn, err = p.upstream.DialWith(p.ctx, d.login, d.slot.kind, options)

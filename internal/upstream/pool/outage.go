@@ -18,7 +18,16 @@ const lastBackoff = primary.LastBackoff
 // monitored is the pool as a primary.Node.
 type monitored struct{ *Pool }
 
-func (p monitored) OwnLoginWrites() bool { return p.stamps.Triggered(p.Own().Database) }
+// OwnLoginWrites asks once in each pause, since no client of this process may have logged in to that database.
+func (p monitored) OwnLoginWrites() bool {
+	p.mu.Lock()
+	asked, own := p.triggerAsked.After(p.pausedAt), p.Own()
+	p.triggerAsked = time.Now()
+	if p.unlock(); !asked {
+		_, _ = p.stamps.Read(p.ctx, own.Database, own.User) // after an error, an earlier stamp counts
+	}
+	return p.stamps.Triggered(own.Database)
+}
 
 func (p monitored) WithOwn(ctx context.Context, fresh bool, check func(*backend.Conn) error) error {
 	lease, err := p.acquireOwn(ctx, fresh)

@@ -6,7 +6,6 @@ Even with the promotion first, statements that pass through get it for a moment.
 
 Who meets it: a documented failover outside a PAUSE; mild. It shows on f9b920d too.
 Control: the old primary is stopped instead; all rows then wait, and succeed.
-Shows by chance.
 """
 
 import time
@@ -19,7 +18,7 @@ def case(site):
     old.sql("CREATE ROLE app LOGIN", "CREATE TABLE t (v int)", "GRANT ALL ON t TO app")
     new = old.backup(standby=True).start()
     old.sql("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
-    until(lambda: old.sql("SELECT FROM pg_stat_replication WHERE sync_state = 'sync'"))
+    until(lambda: old.sql("SELECT FROM pg_stat_replication WHERE sync_state = 'sync'"), 60)
     node = site.proxy(f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable")
     clients, operator = [node.wire("app") for _ in range(5)], old.wire()
     for client in clients:
@@ -31,8 +30,10 @@ def case(site):
     else:
         with open(f"{old.data}/pg_hba.conf", "w") as file:
             file.write("host all all all reject\n")
-        operator.must("SELECT pg_reload_conf(), pg_sleep(0.2)")
-        operator.must("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()")
+        loaded = operator.must("SELECT pg_conf_load_time()")
+        operator.must("SELECT pg_reload_conf()")
+        assert until(lambda: operator.must("SELECT pg_conf_load_time()") != loaded, 60)
+        operator.must("SELECT pg_terminate_backend(pid, 15000) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()")
     for client in clients:
         client.send(Query("INSERT INTO t VALUES (2)"))
     time.sleep(1)
