@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
@@ -198,13 +199,18 @@ func TestDialsBackOff(t *testing.T) {
 	harness.Must(t, err)
 	defer listener.Close()
 	var dials atomic.Int64
+	var early atomic.Int64
 	go func() {
+		var allowed time.Time // a pause begins with the close, and is at least half its length
+		pause := primary.FirstBackoff
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			dials.Add(1)
+			if dials.Add(1); time.Now().Before(allowed) {
+				early.Add(1)
+			}
+			allowed, pause = time.Now().Add(pause/2), primary.RecoveryInterval
 			conn.Close()
 		}
 	}()
-	began := time.Now()
 	proxy := harness.NewProxy(t, hostsURL(listener.Addr().String()))
 	proxy.Start(t)
 	harness.Eventually(t, "five dials", func() bool { return dials.Load() >= 5 })
@@ -215,10 +221,9 @@ func TestDialsBackOff(t *testing.T) {
 	for _, c := range clients {
 		expect(t, "login", c.next(), "57P03")
 	}
-	// After five quick ones, dials are at least half a second apart.
-	if got, most := dials.Load(), 7+int64(time.Since(began)/(500*time.Millisecond)); got > most {
-		t.Errorf("%d dials, want at most %d", got, most)
-	}
+	before := dials.Load()
+	harness.Eventually(t, "two more dials", func() bool { return dials.Load() >= before+2 })
+	expect(t, "dials within a pause", early.Load(), 0)
 }
 
 func TestCutOffNodeLosesItsBackendsAndRecovers(t *testing.T) {
