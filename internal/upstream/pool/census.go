@@ -106,7 +106,7 @@ func (p *Pool) takeCensus(conn *backend.Conn) (next time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(p.ctx, p.upstream.Config().ConnectTimeout)
 	defer cancel()
 	for range 3 { // a new ID or claim is shown at once, and the claim is then granted
-		name, asked, pids := p.describe(conn.LocalIP())
+		name, asked, pids := p.describe(conn)
 		if conn.Param(backend.ApplicationName) != name {
 			_, err = conn.QueryPrepared(ctx, nameSQL, name)
 		}
@@ -131,17 +131,17 @@ func (p *Pool) takeCensus(conn *backend.Conn) (next time.Duration, err error) {
 	return hurriedCensus, nil
 }
 
-// describe returns this node's name, and the slots that have a process, with their IDs as an array.
-func (p *Pool) describe(local netip.Addr) (name string, asked []*slot, pids string) {
+// describe returns this node's name for own to show, and the slots that have a process, with their IDs as an array.
+func (p *Pool) describe(own *backend.Conn) (name string, asked []*slot, pids string) {
 	p.mu.Lock()
 	defer p.unlock()
 	var list []string
 	for _, s := range p.slots {
-		if s.conn != nil && p.current(s) {
+		if s.named = s.named || s.conn == own; s.conn != nil && p.current(s) {
 			asked, list = append(asked, s), append(list, fmt.Sprint(s.conn.PID))
 		}
 	}
-	id, instance := p.identity(local)
+	id, instance := p.identity(own.LocalIP())
 	name = fmt.Sprintf(nodeFormat, id, instance, len(asked), p.claim.shown)
 	if most := p.config.MaxBackends; most != 0 {
 		name = fmt.Sprintf(nodeFormat+maxFormat, id, instance, len(asked), 0, min(most, mostAutomatic))

@@ -35,6 +35,16 @@ func TestSessionsTakeTurnsWithoutTheFlushBackend(t *testing.T) {
 	}
 }
 
+func TestNamedBackendOutlastsItsNamelessTwin(t *testing.T) {
+	c, session, q := newSidecar()
+	c.slots[0].named = true
+	twin := c.idles(c.slots[0].queue, session.since)
+	c.asks(q, session.since)
+	if _, m := c.next(session.since); m.victim != twin {
+		t.Errorf("the victim is %+v", m.victim)
+	}
+}
+
 func TestTurnsAreLongerAmongManyNodes(t *testing.T) {
 	c, session, q := newSidecar()
 	c.peers = map[string]node{}

@@ -153,9 +153,8 @@ func (p *Pool) outlastsPause(s *slot) bool {
 	case p.outage.Cause != nil:
 		return false
 	case s.kind == backend.Own:
-		named := func(s *slot) bool { return isNodeName(s.conn.Param(backend.ApplicationName)) } // one that a look-up opened is not
 		return !slices.ContainsFunc(p.slots[slices.Index(p.slots, s)+1:], func(newer *slot) bool {
-			return newer.kind == backend.Own && newer.state == idle && (named(newer) || !named(s))
+			return newer.kind == backend.Own && newer.state == idle && (newer.named || !s.named)
 		})
 	}
 	return (!s.group.secret.IsZero() || p.mayHavePassword(s.group)) && s.wanted() && s.isLast() || s.guards()

@@ -69,7 +69,7 @@ func (s *slot) startsLike(other *slot) bool {
 // hasTwin reports whether s's login would have a backend like it without it.
 func (s *slot) hasTwin() bool {
 	return s.group.has(func(other *slot) bool {
-		return other != s && other.works() && other.kind == s.kind && (s.kind == backend.Own || other.startsLike(s))
+		return other != s && other.works() && other.kind == s.kind && (s.kind == backend.Own || other.startsLike(s)) && (other.named || !s.named)
 	})
 }
 
