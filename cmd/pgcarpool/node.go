@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -151,9 +150,6 @@ func (n *node) newServer(cfg *config.Config) (err error) {
 		Session:     n.serveSession,
 		Replication: n.serveReplication,
 		Drain:       n.drainUpstreams,
-		Load: func(ctx context.Context) listener.Load {
-			return slices.Max(append(askKin[listener.Load](ctx, n.process, loadTopic, nil), n.drainLoad()))
-		},
 	}, n.metrics, n.log)
 	return err
 }
@@ -165,15 +161,6 @@ func (n *node) drainUpstreams(ctx context.Context) error {
 		failures[i] = u.sessions.Drain(ctx)
 	})
 	return errors.Join(failures...)
-}
-
-func (n *node) drainLoad() listener.Load {
-	if n.server.Clients() == 0 {
-		return listener.NoClient
-	} else if slices.ContainsFunc(n.upstreams, func(u *upstream) bool { return u.sessions.Busy() }) {
-		return listener.SlowStatement
-	}
-	return listener.SomeClient
 }
 
 func (n *node) memoryNeed() (bytes int) {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
-	"github.com/pgcarpool/pgcarpool/internal/front/listener"
 	"github.com/pgcarpool/pgcarpool/internal/operate/admin"
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
@@ -24,7 +23,6 @@ import (
 const (
 	legacyTopic  = "legacy"
 	cancelTopic  = "cancel"
-	loadTopic    = "load"
 	reloadTopic  = "reload"
 	ledTopic     = "led"
 	clientsClaim = "max-clients"
@@ -109,7 +107,6 @@ func (n *node) answerKin() {
 		}
 		return nil, n.reloads.Run(func() { _, _ = n.reload() }) // both log their outcome
 	})
-	upgrade.Handle(n.process, loadTopic, func(context.Context, any) (listener.Load, error) { return n.drainLoad(), nil })
 	upgrade.Handle(n.process, cancelTopic, func(_ context.Context, key cancel.Key) (bool, error) { return n.cancels.Deliver(key), nil })
 	n.cancels.SetKin(cancel.Kin{Seat: n.process.Seat, Seats: upgrade.Seats, Deliver: func(ctx context.Context, key cancel.Key) bool {
 		return slices.Contains(askKin[bool](ctx, n.process, cancelTopic, key), true)

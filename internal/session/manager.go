@@ -233,20 +233,6 @@ func (m *Manager) forgetUnusedCatalogs() {
 	}
 }
 
-// Busy reports whether any statement has been under way for long enough that its client may want to cancel it.
-func (m *Manager) Busy() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, s := range m.sessions {
-		if state := s.state(); state == Active || state == Waiting || state == Merging {
-			if lasted, _ := s.published.activity.read(state); lasted >= pause {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func (m *Manager) draining() bool { return m.leaveBy.Load() != nil }
 
 // Drain ends each session as soon as it is outside a transaction and its client has the answers to all that it has begun.

@@ -1,13 +1,16 @@
-# A statement could not be cancelled in a drain
+# A statement cannot be cancelled in a drain
 
-Case: `wrong-statement-cannot-be-cancelled-in-a-drain`. Found by a model testing how sessions end.
+Case: `wrong-statement-cannot-be-cancelled-in-a-drain`, which is open. Found by a model testing how sessions end.
 
-**How it showed.** A driver gave up on a statement behind a lock while its node drained. The cancel found the port closed, and the statement went on to commit or to `drain-timeout`.
+**How it shows.** A driver gives up on a statement behind a lock while its node drains. The cancel finds the port closed, and the statement goes on to commit or to `drain-timeout`.
 
-**Cause.** The drain began by closing the listener.
+**Cause.** The drain begins by closing the listener, and a cancel comes to the same port as a login.
 
-**Fix.** The listener stays open, or is opened again, while a statement in any of the node's processes has lasted for 100 ms. Logins then get 57P03, as in a server's smart shutdown.
+**Tried, and undone.** Both made the case right on 15 and 18, also for a client of an older process.
 
-**Tried first.** Keeping it open while any transaction was. That is so in every drain under load, just when the other clients connect again, and some drivers try their next host only after a closed port.
+| Attempt | Why not |
+|---|---|
+| Keep the port while any transaction is open, and refuse logins with 57P03, as a smart shutdown does | That is so in every drain under load, just when the other clients connect again |
+| Have it open, or open it again, only while a statement has lasted for 100 ms | With one slow query under way, asyncpg with two nodes listed got `CannotConnectNowError`. It tries its next host only after a closed port, and on 0.3.0 it connected. Nor can another program bind the port meanwhile |
 
-**Cost.** While such a statement lasts, those drivers' logins fail. A cancel in a statement's first 100 ms may still find the port closed.
+A node learns what a connection is for only after it has accepted it. So each way fails logins of plain use in a rolling restart.

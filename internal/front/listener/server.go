@@ -31,7 +31,7 @@ const acceptRetry = 50 * time.Millisecond
 // locks and its backend are freed.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 10 * time.Second, Count: 3}
 
-// Handlers are what a Server needs of the rest of the node. All but Drain and Load are
+// Handlers are what a Server needs of the rest of the node. All but Drain are
 // called from many goroutines at once.
 type Handlers struct {
 	Admit   func(_ context.Context, _ net.Conn, balanced bool) (*auth.Client, *auth.CancelRequest, error)
@@ -42,23 +42,10 @@ type Handlers struct {
 	Replication func(context.Context, *auth.Client) bool
 	// Drain ends every session at its next idle moment, and waits for that.
 	Drain func(context.Context) error
-	// Load returns the most that any of the node's processes has.
-	Load func(context.Context) Load
 }
-
-// Load is what a draining process still has. The values are shared with other versions.
-type Load int
-
-// The loads.
-const (
-	NoClient Load = iota
-	SomeClient
-	SlowStatement
-)
 
 // Server is one node's listener for clients.
 type Server struct {
-	addresses Addresses
 	listeners []net.Listener
 	dock      *dock.Dock
 	handlers  Handlers
@@ -85,7 +72,7 @@ func New(cfg Config, backends int, h Handlers, reg prometheus.Registerer, log *s
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{addresses: cfg.Listen, handlers: h, log: log}
+	s := &Server{handlers: h, log: log}
 	if s.dock, err = dock.New(); err != nil {
 		return nil, err
 	}
@@ -190,36 +177,13 @@ func (s *Server) Drain(ctx context.Context) error {
 func (s *Server) DrainNow(ctx context.Context) error {
 	cfg := s.cfg.Load()
 	s.closed.Store(true)
+	unbind(s.listeners)
 	ctx, stop := context.WithTimeoutCause(ctx, cfg.DrainTimeout, fmt.Errorf("drain-timeout of %s has passed", cfg.DrainTimeout))
 	defer stop()
-	var listening sync.WaitGroup
-	defer listening.Wait()
-	if len(s.listeners) > 0 && s.listenForCancels(ctx) { // before any client is sent away
-		listening.Go(func() {
-			for s.listenForCancels(ctx) {
-				time.Sleep(20 * time.Millisecond)
-			}
-		})
-	}
 	if err := s.handlers.Drain(ctx); err != nil {
 		return fmt.Errorf("drain ended with %d clients still busy: %w", s.clients.used.Load(), context.Cause(ctx))
 	}
 	return nil
-}
-
-// listenForCancels has the addresses open only while a statement is slow, since some drivers try their next host only after a closed port.
-// It reports whether any client is left.
-func (s *Server) listenForCancels(ctx context.Context) bool {
-	load := s.handlers.Load(ctx)
-	if load < SlowStatement {
-		unbind(s.listeners)
-		s.listeners = nil
-	} else if s.listeners == nil {
-		if listeners, err := s.addresses.Bind(); err == nil { // or a new node has them
-			s.Accept(listeners)
-		}
-	}
-	return load > NoClient && ctx.Err() == nil
 }
 
 // Close leaves sessions a moment to send their last replies, cuts the remaining

@@ -41,7 +41,6 @@ func start(t *testing.T, cfg Config) *fakeNode {
 		Console: func(_ context.Context, c *auth.Client) { echo(c.Conn) },
 		Session: func(_ context.Context, c *auth.Client) { echo(c.Conn) },
 		Drain:   n.drain,
-		Load:    func(context.Context) Load { return min(Load(n.Clients()), SomeClient) },
 	}, prometheus.NewRegistry(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
