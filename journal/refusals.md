@@ -36,7 +36,7 @@ A request is judged only once it has been refused, and with no look-up. The stat
 
 ## Limits
 
-A refused `SAVEPOINT` of psycopg ended its session, and so did a mere timeout. [Neither does now](bugs/timeout-ended-a-session.md).
+A refused `SAVEPOINT` of psycopg ended its session. [It is deferred now](bugs/timeout-ended-a-session.md), and the other endings are an open bug.
 
 ## Checked
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"cmp"
-	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -143,11 +142,7 @@ func (s *session) reachBackend(typ byte, body []byte) *wire.Error {
 			return errCancelled()
 		}
 	case lease.None, lease.Begun:
-		e := s.outwait(typ, body, func(limit time.Duration) *wire.Error {
-			n := s.needOf(typ, body)
-			n.limit = limit
-			return s.acquire(n)
-		})
+		e := s.acquire(s.needOf(typ, body))
 		if e != nil && phase == lease.Begun {
 			s.failBegun()
 		}

@@ -3,7 +3,6 @@ package session
 import (
 	"cmp"
 	"regexp"
-	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -38,10 +37,10 @@ func chains(summary *classify.Summary) bool {
 // passGate lets a message reach a backend that rests. The end of an empty block commits nothing, so it need not wait.
 func (s *session) passGate(typ byte, body []byte) *wire.Error {
 	if !s.emptyBlock {
-		return s.outwait(typ, body, s.rouse)
+		return s.rouse()
 	}
 	if !s.onlyEnds(typ, body) {
-		if e := s.outwait(typ, body, s.rouse); e != nil {
+		if e := s.rouse(); e != nil {
 			return e
 		}
 	}
@@ -166,10 +165,10 @@ func (s *session) failAtRest() error {
 }
 
 // rouse holds the client's next transaction back during a pause, as the pool does those of others.
-func (s *session) rouse(limit time.Duration) *wire.Error {
+func (s *session) rouse() *wire.Error {
 	s.setState(Waiting)
 	defer s.setState(Active)
-	ctx, stop := s.patience(cmp.Or(limit, s.statementTimeout))
+	ctx, stop := s.patience(s.statementTimeout)
 	defer stop()
 	l := s.link
 	if s.idleTimeout > 0 { // the client is not idle; any message stops the server's timer, until the next Sync

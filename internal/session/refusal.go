@@ -22,6 +22,7 @@ type stake uint8
 const (
 	nothingAtStake stake = iota // an insert, or a statement that is proved to leave nothing in the session
 	awaited                     // perhaps a lock or the like. The session goes on only if its client is waiting for the answer
+	onlyNamed                   // the name of a statement that psycopg takes for prepared, which outlasts a timeout
 	assumed                     // what drivers take for done once they have sent it
 	counted                     // the same, and they do not even roll back
 )
@@ -79,9 +80,8 @@ func (s *session) executesLasting(c classify.Command) bool {
 }
 
 // atStake returns the stake of the request that gets e. A server can cancel anything, and whoever asks for that reads the answer.
-// A timeout gets here only for what outwait has found harmless.
 func (s *session) atStake(e *wire.Error) stake {
-	if e.Code == wire.CodeCancelled && s.refusal.stake != counted {
+	if e.Code == wire.CodeCancelled && (s.refusal.stake == onlyNamed || s.cancelled.Load() && s.refusal.stake != counted) {
 		return min(s.refusal.stake, awaited)
 	} else if e.Code == errAborted().Code { // as on a server
 		return min(s.refusal.stake, assumed)
@@ -112,7 +112,7 @@ func (s *session) weighMessage(typ byte, body []byte) {
 		s.refusal.stake = max(s.refusal.stake, awaited)
 	case typ == wire.MsgBind && len(s.bind.Statement) == 0 && s.refusal.unnamed:
 	case typ == wire.MsgBind && bytes.HasPrefix(s.bind.Statement, []byte(psycopgStatement)) && !s.isParsed(n.first):
-		s.refusal.stake = max(s.refusal.stake, assumed)
+		s.refusal.stake = max(s.refusal.stake, onlyNamed)
 		s.keepCounted(s.bind.Statement)
 	case typ == wire.MsgBind && n.first == nil: // its Parse has been weighed
 	case n.first == nil:
@@ -176,7 +176,7 @@ func (s *session) turnAway(e *wire.Error, whole bool) error {
 	if !whole {
 		whole = s.skipArrived()
 	}
-	if stake := s.atStake(e); stake == counted || !s.failsBlockAlone() && (stake == assumed || whole && s.isReliedOn()) {
+	if stake := s.atStake(e); stake == counted || !s.failsBlockAlone() && (stake > awaited || whole && s.isReliedOn()) {
 		return s.endRefused(e)
 	}
 	s.out = e.Append(s.out)
@@ -249,7 +249,7 @@ func (e refusedEarlier) Error() string { return e.cause.Error() }
 // isReliedOn judges a refused request at its end.
 func (s *session) isReliedOn() bool {
 	stake := s.atStake(s.refusal.cause)
-	return stake == awaited && s.isFollowed() || stake >= assumed || s.refusal.opens && s.link != nil && !s.rests()
+	return stake == awaited && s.isFollowed() || stake > awaited || s.refusal.opens && s.link != nil && !s.rests()
 }
 
 // isFollowed reports whether the client sends a request behind the refused one, without waiting for its answer.

@@ -95,42 +95,15 @@ func TestRequestBehindARefusedLockLearnsThatItHasNotRun(t *testing.T) {
 	})
 }
 
-func TestTimeoutEndsNoSession(t *testing.T) {
+func TestTimeoutOfAPreparedStatementEndsNoSession(t *testing.T) {
 	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
-		const behind = " | Q SELECT 1"
-		cases := []struct{ before, sent, code string }{
-			{"", "Q SET search_path = extra", ""},
-			{"", "P - TABLE keyless | B | E | P - SET search_path = extra | B | E | S", ""},
-			{"", "Q SELECT pg_advisory_lock_shared(1)" + behind, ""},
-			{"", "Q SELECT stateless(1)" + behind, ""}, // which the node has not looked up
-			{"SELECT pg_advisory_lock_shared(1)", "Q SET search_path = extra", ""},
-			{"PREPARE counted AS SELECT count(*) FROM stamped; EXECUTE counted", "Q EXECUTE counted" + behind, canceled},
-			{"", "P _pg3_0 TABLE keyless | B _pg3_0 | E | S", canceled},
-			{"", "Q SELECT pg_advisory_lock_shared(1)", canceled},
-		}
-		clients, console := make([]*harness.Client, len(cases)), s.console(t)
-		for i, c := range cases {
-			clients[i] = s.proxied.Dial(t)
-			clients[i].MustQuery(t, c.before)
-			clients[i].MustQuery(t, "SET statement_timeout = '2s'")
-			clients[i].MustQuery(t, ";") // answered once its backend is free
-		}
-		console.MustQuery(t, "PAUSE")
-		for i, c := range cases {
-			harness.Must(t, clients[i].Send(parseMessages(t, c.sent)))
-		}
-		for i, c := range cases {
-			if c.code != "" {
-				expectEnding(t, clients[i].Receive(), c.code, "I")
-			}
-		}
-		expectEnding(t, clients[len(cases)-1].Query("SELECT 2"), canceled, "I") // by now all have waited past their timeouts
-		console.MustQuery(t, "RESUME")
-		for i, c := range cases {
-			// Only the server may time it out, on a slow machine.
-			if replies := clients[i].Receive(); replies.Broken() || replies.Failed() && !strings.Contains(replies.String(), "ProcessInterrupts") {
-				t.Errorf("%s:\n%v", c.sent, replies)
-			}
+		c := s.proxied.Dial(t)
+		c.MustQuery(t, "PREPARE counted AS SELECT count(*) FROM stamped; EXECUTE counted")
+		c.MustQuery(t, "SET statement_timeout = '1s'")
+		c.MustQuery(t, ";") // answered once its backend is free
+		s.console(t).MustQuery(t, "PAUSE")
+		for _, messages := range []string{"Q EXECUTE counted | Q SELECT 1", "P _pg3_0 TABLE keyless | B _pg3_0 | E | S"} {
+			expectEnding(t, c.Do(parseMessages(t, messages)), canceled, "I")
 		}
 	})
 }

@@ -1,4 +1,4 @@
-"""A SET gets no backend within backend-wait, or is cancelled while it waits with a query behind it. Its session ends. Directly it never waits.
+"""A SET gets no backend within backend-wait or its statement_timeout, or is cancelled while it waits with a query behind it. Its session ends. Directly it never waits.
 
 Control: the node is not paused.
 """
