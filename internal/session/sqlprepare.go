@@ -31,7 +31,8 @@ func (s *session) lendStatements(text *prepared.Statement, v *plain.Verdict, ear
 	if s.tx == wire.TxFailed && !l.recovers { // the server will refuse the text as it is
 		return nil
 	}
-	all := s.needsAllLent(summary, v) && (!early || v.Kinds.Has(plain.ReadsStatements))
+	unrecovered := s.tx == wire.TxFailed && summary.Recovers() // recoverFirst has had another verdict
+	all := !unrecovered && s.needsAllLent(summary, v) && (!early || v.Kinds.Has(plain.ReadsStatements))
 	if all {
 		if err := s.lendAll(); err != nil {
 			return err
@@ -238,7 +239,7 @@ func (s *session) recoverFirst() (bool, error) {
 	if s.tx != wire.TxFailed || l.recovers || !summary.Recovers() {
 		return true, nil
 	}
-	if !summary.Has(classify.Execute) && !s.isRewritten(&s.query) && !s.needsAllLent(summary, s.resolve(&s.query, nil)) {
+	if !summary.Has(classify.Execute) && !s.isRewritten(&s.query) && !s.needsAllLent(summary, s.proveAhead(&s.query.Claim, nil)) {
 		return true, nil
 	}
 	// A syntax error anywhere in the text stops all of it. Behind a statement that is refused, nothing else can happen.
