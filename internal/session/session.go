@@ -142,10 +142,19 @@ func newSession(ctx context.Context, m *Manager, client *auth.Client) *session {
 
 // hold waits for room for a large message. That counts towards the time for which an insert may be parked.
 func (s *session) hold(bytes int) error {
-	if bytes > 0 {
-		defer s.readDelay.endNow(time.Now())
+	if bytes == 0 {
+		return s.memory.Hold(0)
 	}
-	return s.memory.Hold(bytes)
+	defer s.readDelay.endNow(time.Now())
+	if s.memoryMode() != memory.Wait {
+		return s.memory.Hold(bytes)
+	}
+	s.unread.buffered.Store(true)
+	ctx := s.waitContext()
+	if s.unread.cancelled.Load() {
+		ctx = atOnce()
+	}
+	return s.memory.HoldUnless(ctx.Done(), bytes)
 }
 
 // memoryMode says how a large message gets its room. A client that has a backend must not wait for others, who may be waiting for it.

@@ -56,7 +56,11 @@ func (b *Budget) Open(tenant Tenant, conn net.Conn, mode func() Mode, target fun
 
 // Hold raises the bytes that the client holds to n, or frees them all if n is 0.
 // One goroutine at a time may call it. After Close it gives net.ErrClosed.
-func (a *Account) Hold(n int) error {
+func (a *Account) Hold(n int) error { return a.HoldUnless(nil, n) }
+
+// HoldUnless is Hold for a request that fails unsent once cancelled is closed. It then waits for no backend or lock, and
+// so gets its room as in the mode Overdraw.
+func (a *Account) HoldUnless(cancelled <-chan struct{}, n int) error {
 	if n == 0 {
 		a.release(false)
 		return nil
@@ -65,7 +69,16 @@ func (a *Account) Hold(n int) error {
 	if mode == Refuse {
 		return ErrRefused
 	}
-	if turn := a.ask(n, mode, a.target()); turn != nil {
+	turn := a.ask(n, mode, a.target())
+	if turn != nil && mode == Wait {
+		select {
+		case <-turn:
+		case <-cancelled:
+			a.release(false)
+			turn = a.ask(n, Overdraw, a.target())
+		}
+	}
+	if turn != nil {
 		<-turn
 	}
 	a.budget.mu.Lock()
