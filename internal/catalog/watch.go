@@ -65,14 +65,19 @@ func (w Watch) Join(other Watch) {
 
 // unversioned has what a plan holds of a catalog's row, and what can change while the row stays and the server keeps the plan.
 var unversioned = map[string]string{
-	"pg_class":    ", pg_catalog.has_schema_privilege(relnamespace, 'USAGE')",
-	"pg_operator": ", pg_catalog.has_schema_privilege(oprnamespace, 'USAGE')",
-	"pg_proc":     ", pg_catalog.has_schema_privilege(pronamespace, 'USAGE'), pg_catalog.has_function_privilege(oid, 'EXECUTE')",
-	"pg_type": ", pg_catalog.has_schema_privilege(typnamespace, 'USAGE'), ARRAY(SELECT xmin FROM pg_catalog.pg_enum" +
+	"pg_class":    ofSchema("relnamespace"),
+	"pg_operator": ofSchema("oprnamespace"),
+	"pg_proc":     ofSchema("pronamespace") + ", pg_catalog.has_function_privilege(oid, 'EXECUTE')",
+	"pg_type": ofSchema("typnamespace") + ", ARRAY(SELECT xmin FROM pg_catalog.pg_enum" +
 		" WHERE enumtypid OPERATOR(pg_catalog.=) ANY (ARRAY[pg_type.oid, typelem, typbasetype]) ORDER BY oid::pg_catalog.int8)",
 }
 
-// SQL returns expressions of which one changes whenever such a row is made, changed or dropped, or the role gains or loses its use.
+// ofSchema returns items for the right to the schema in a column, and for its name.
+func ofSchema(column string) string {
+	return fmt.Sprintf(", pg_catalog.has_schema_privilege(%s, 'USAGE'), pg_catalog.hashtext(pg_catalog.concat(%[1]s::pg_catalog.regnamespace))", column)
+}
+
+// SQL returns expressions of which one changes whenever such a row is made, changed or dropped, its schema is renamed, or the role gains or loses its use.
 func (w Watch) SQL() (expressions []string) {
 	for s, values := range w {
 		array := "{" + strings.Join(slices.Compact(slices.Sorted(slices.Values(values))), ",") + "}"

@@ -11,6 +11,7 @@ Cases: `leak-merged-call-keeps-a-revoked-schema`, `leak-merged-look-up-keeps-a-r
 **Fix.** A backend drops its plans before a client's first row of a shape that runs code, after its `DISCARD`, and when they are a second old. The statement itself is parsed for each flush, as an unnamed one is directly. The drop has a transaction of its own, ahead of the tables' stamps, so it fails no flush.
 
 **Cost.** Two more round trips for each drop, and a Parse for each flush with code. Plain inserts pay only a new stamp on a backend that also runs code.
+That is much for a table of 1,500 partitions: beside clients that connect for each row of a table with a trigger, its inserts took 14 to 20 ms in place of 0.2. Without the drop, only a list of what plans hold would guard new clients.
 
 That left [branches that a client had not yet taken](call-took-anothers-plan-of-a-branch.md).
 

@@ -53,6 +53,10 @@ func (n *Names) Digest(ask *Ask) string {
 		parts = append(parts, fmt.Sprintf("ARRAY(SELECT pg_catalog.concat(seqrelid, ' ', xmin) FROM pg_catalog.pg_sequence WHERE seqrelid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(%s))",
 			sqltext.QuoteLiteral(name)))
 	}
+	for _, c := range ask.Qualified {
+		own := fmt.Sprintf("(SELECT oid FROM pg_catalog.pg_attrdef WHERE adrelid OPERATOR(pg_catalog.=) '%d' AND adnum OPERATOR(pg_catalog.=) '%d')", ask.Table, c.Number)
+		parts = append(parts, namesIn("pg_attrdef", own), namesIn("pg_type", fmt.Sprintf("'%d'", c.Type)))
+	}
 	if ask.Constraint != "" { // renaming its index renames it too
 		parts = append(parts, fmt.Sprintf("ARRAY(SELECT pg_catalog.concat(oid, ' ', xmin) FROM pg_catalog.pg_constraint WHERE conrelid OPERATOR(pg_catalog.=) '%d' AND contypid OPERATOR(pg_catalog.=) '0' AND conname OPERATOR(pg_catalog.=) %s)",
 			ask.Table, sqltext.QuoteLiteral(ask.Constraint)))
@@ -73,4 +77,10 @@ func (n *Names) Digest(ask *Ask) string {
 		return ""
 	}
 	return "pg_catalog.concat(" + strings.Join(parts, ", ") + ")"
+}
+
+// namesIn returns an expression that changes with the full name of anything on which a row of a catalog depends.
+func namesIn(table, oid string) string {
+	return fmt.Sprintf("ARRAY(SELECT pg_catalog.hashtext((pg_catalog.pg_identify_object(refclassid, refobjid, 0)).identity) FROM pg_catalog.pg_depend"+
+		" WHERE classid OPERATOR(pg_catalog.=) 'pg_catalog.%s'::pg_catalog.regclass AND objid OPERATOR(pg_catalog.=) %s ORDER BY 1)", table, oid)
 }

@@ -37,7 +37,8 @@ type Ask struct {
 	// Strings says that the statement keeps string literals. The server looks up a label or name in one only when it parses it.
 	Strings bool `json:"-"`
 	// Spelled lists those of Calls that a plan's statements make by name, as Function.Asked has them.
-	Spelled []string `json:"-"`
+	Spelled   []string  `json:"-"`
+	Qualified []*Column `json:"-"` // those whose default is spelt out, with a name that may not be built in
 }
 
 // Add adds what an expression mentions.

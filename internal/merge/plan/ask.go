@@ -43,6 +43,9 @@ func Ask(insert *sqltext.Insert, params []uint32, table *catalog.Table) *catalog
 		ask.Strings = ask.Strings || slices.ContainsFunc(e.Casts, func(oid uint32) bool { return oid >= catalog.FirstUserOID })
 		if _, clocks := sqltext.ReplaceClock(e.Text, rowTime); clocks > 0 {
 			ask.Spelled = append(ask.Spelled, askedBy(&table.Expressions[i])...)
+			if at := slices.IndexFunc(table.Columns, func(c catalog.Column) bool { return c.Number == e.Column }); at >= 0 && strings.Contains(e.Text, ".") {
+				ask.Qualified = append(ask.Qualified, &table.Columns[at])
+			}
 		}
 	}
 	return ask
