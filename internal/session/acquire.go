@@ -43,6 +43,7 @@ type need struct {
 // needOf looks at the first message of a request.
 func (s *session) needOf(typ byte, body []byte) need {
 	n := need{class: pool.Session, runs: true}
+	prepares := typ == wire.MsgParse && s.nextIs(wire.MsgSync) // as PQprepare does
 	switch {
 	case typ == wire.MsgQuery:
 		n.first = s.noteQuery(body)
@@ -63,6 +64,8 @@ func (s *session) needOf(typ byte, body []byte) need {
 	}
 	if n.first != nil && s.between() && finishesPrepared(s.summaryOf(n.first)) {
 		n.table = pool.TwoPhase
+	} else if prepares && s.between() {
+		n.table = pool.Prepares
 	}
 	return n
 }

@@ -22,6 +22,7 @@ type need uint8
 
 const (
 	another         need = iota // it has one
+	onlyPrepares                // like the next, but many such wait for a migration, so two places stay for others
 	firstOfUse                  // its login has leases for other uses
 	firstOfLogin                // only other roles of its database have any
 	firstOfDatabase             // none has
@@ -122,6 +123,8 @@ func (b *budget) room(n need) int {
 		kept = min(1, max(0, kept-1))
 	case firstOfUse:
 		kept = min(kept, max(1, kept/2))
+	case onlyPrepares:
+		kept = min(kept, max(2, kept/2))
 	case another:
 	}
 	// While those are out, a place that another lease frees is anybody's. Or logins that are always new would get every one.

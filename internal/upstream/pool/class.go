@@ -27,6 +27,10 @@ type Table uint64
 // in the budget, since all other backends may be waiting for their transaction's locks.
 const TwoPhase Table = 1
 
+// Prepares stands for a table in the requests that only prepare a statement. The thread that waits for one may also drive
+// the transactions that hold all other backends.
+const Prepares Table = 2
+
 func (u use) finishesPrepared() bool { return u.class == Session && u.table == TwoPhase }
 
 // ofClients reports whether the class's leases last for as long as clients and their locks have it.

@@ -83,6 +83,9 @@ func (l *ledger) needOf(q *queue) need {
 	case q.finishesPrepared():
 		return rescue
 	case q.class == Flush, q.group.has(func(s *slot) bool { return works(s) && (q.class != Session || s.queue.class == Session) }):
+		if q.class == Session && q.table == Prepares {
+			return onlyPrepares
+		}
 		return firstOfUse
 	case l.count(func(s *slot) bool { return works(s) && s.group.key.database == q.group.key.database }) > 0:
 		return firstOfLogin

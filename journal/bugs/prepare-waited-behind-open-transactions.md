@@ -1,0 +1,14 @@
+# A Parse waited behind open transactions
+
+Case: `hang-prepare-waits-behind-open-transactions-and-stalls-pgbench`. Found by a model that followed up an unexplained stall.
+
+**How it showed.** `pgbench -M prepared` with 600 clients and three scripts stalled for 30 s, and its clients got 53300: three runs of three.
+
+**Cause.** Its thread blocks in `PQprepare`, which waited for a backend. All were held by transactions that the same thread had to end.
+
+**Fix.** A Parse with only a Sync behind it has a queue of its own, which may have one of the places that are kept for logins without a backend. Four runs of four then passed.
+The case now holds the transactions open itself.
+
+**Cost.** A Parse that waits for a migration can hold such a place. So two of them, and half, are never given to one.
+
+**Still open.** `hang-prepare-waits-behind-open-transactions-in-a-small-budget`: below 36 there are only those two. A Parse with a Describe waits too; lib/pq sends each query so, and its queue was left alone.
