@@ -13,6 +13,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
 
@@ -214,12 +215,18 @@ func (s *session) awaitBarrier(checked bool) error {
 		}
 		switch err := s.m.barrier.Secure(ctx, l.conn, doubt); {
 		case err != nil && ctx.Err() != nil:
+		case wasCancelled(err) && !l.reach.Kinds.Has(stores) && !s.m.barrier.StandbyAway(l.conn): // it was not meant for this read
 		case errors.Is(err, barrier.ErrNoBackend) && s.tx == wire.TxIdle && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
 			return doubt.SecureBy(s.runBarrier)
 		default:
 			return err
 		}
 	}
+}
+
+func wasCancelled(err error) bool {
+	e, ok := wire.Refusal(err)
+	return ok && (e.Code == wire.CodeCancelled || backend.UndurableNotice(e))
 }
 
 // runBarrier is for a server that takes no new connection, as in a smart shutdown. The backend is idle.
