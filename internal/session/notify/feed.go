@@ -205,8 +205,8 @@ func (f *feed) end(cause error) {
 		h.log.Warn("lost the backend for notifications", "database", f.key.database, "user", f.key.user, "listeners", count, "error", wire.Redact(cause))
 	}
 	// The remaining members have missed nothing: their first LISTEN fails.
-	failure := wire.Errorf("08006", "pgcarpool: cannot listen: the connection to the database ended")
-	if refusal, ok := errors.AsType[*wire.Error](cause); ok {
+	failure := wire.Errorf("08001", "pgcarpool: cannot listen: the connection to the database ended")
+	if refusal, ok := errors.AsType[*wire.Error](cause); ok && refusal.Code != "57P01" { // which would say that the client's own session ends
 		failure = refusal.WithSeverity("ERROR")
 	}
 	for s := range f.members {
