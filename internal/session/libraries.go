@@ -1,6 +1,7 @@
 package session
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -29,7 +30,7 @@ func (s *session) noteLibraries(v *plain.Verdict) {
 // A loss shows at the next exchange.
 func (s *session) loadLibraries() {
 	for library, oid := range s.libraries {
-		if s.link.libraries[library] != 0 || s.hasSettingOf(library) {
+		if s.link.libraries[library] != 0 || s.hasUnknownSettingOf(library) {
 			continue
 		}
 		function := strconv.FormatUint(uint64(oid), 10)
@@ -44,11 +45,16 @@ func (s *session) loadLibraries() {
 	}
 }
 
-// hasSettingOf reports whether the client has a setting with a library's prefix. Loading would drop an unknown one, and the
+// librarySetting matches the names that those libraries define.
+var librarySetting = regexp.MustCompile(`^(pg_trgm\.((strict_)?word_)?similarity_threshold|isn\.weak|` +
+	`plpgsql\.(variable_conflict|print_strict_params|check_asserts|extra_warnings|extra_errors)|` +
+	`postgis\.(gdal_(datapath|enabled_drivers|vsi_options)|enable_outdb_rasters))$`)
+
+// hasUnknownSettingOf reports whether the client has any other setting with a library's prefix. Loading would drop that, and the
 // client may have met only a namesake.
-func (s *session) hasSettingOf(library string) bool {
+func (s *session) hasUnknownSettingOf(library string) bool {
 	for name := range s.settings.All() {
-		if prefix, _, custom := strings.Cut(name, "."); custom && strings.HasPrefix(library, prefix) {
+		if prefix, _, custom := strings.Cut(name, "."); custom && strings.HasPrefix(library, prefix) && !librarySetting.MatchString(name) {
 			return true
 		}
 	}
