@@ -67,7 +67,7 @@ Barriers for each commit, counted over 3 s of prepared pgbench on PostgreSQL 18.
 Code that cannot be read may hold a `DO NOTHING`. Once it has committed, nothing tells that from a read: no ID, no log, and the same index scan.
 The promise and the wish that reads never wait conflict here, and the promise wins. Before the commit, the transaction's locks do tell. So while the standby is
 away, the node looks at them from its own connection, where the commit is a message of its own. A lone `SELECT` is sent in the extended protocol for that,
-which moves its `statement_timestamp()`. A Query of several statements has no such place, and waits. Putting `BEGIN` into its text would keep that time, but change `current_query()`.
+which moves its `statement_timestamp()`. A Query of several statements has no such place, and waits, unless [its `COMMIT` can go by itself](bugs/reads-still-wait-for-an-absent-standby.md). Putting `BEGIN` into its text would keep that time, but change `current_query()`.
 
 An `UPDATE` that finds no row waited too, if its table had a trigger with `DO NOTHING`. Counting the locked tables would miss a trigger that skips a row of its own table.
 But a row's trigger fires only after that row is written or locked, unless it is `BEFORE INSERT` or `INSTEAD OF`, or the table is foreign. Then the transaction has an ID. So the proof

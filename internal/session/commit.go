@@ -256,7 +256,12 @@ func (s *session) beforeCommit() error {
 // needsBeforeCommit reports whether a Query must go in the extended protocol, for beforeCommit to fit in.
 func (s *session) needsBeforeCommit(query *prepared.Statement) bool {
 	text := s.summaryOf(query)
-	if !s.m.barrier.StandbyAway(s.link.conn) || text.Count != 1 || !text.Plannable || text.Params || text.Writes {
+	return text.Count == 1 && text.Plannable && !text.Params && s.waitsThoughItReads(query)
+}
+
+// waitsThoughItReads reports whether only beforeCommit can spare a text the wait for a standby.
+func (s *session) waitsThoughItReads(query *prepared.Statement) bool {
+	if !s.m.barrier.StandbyAway(s.link.conn) || query.Summary.Writes {
 		return false
 	}
 	v := s.resolve(query, nil)

@@ -83,7 +83,7 @@ func (s *session) forwardQuery(implicit, first bool) error {
 		l.lone = convertedRead
 		return s.forwardConverted()
 	}
-	inBlock := s.inBlock()
+	inBlock, splitsCommit := s.inBlock(), first && st == &s.query && s.cutCommit()
 	if runs, err := s.leadUpToQuery(implicit); err != nil {
 		return err
 	} else if !runs {
@@ -103,7 +103,9 @@ func (s *session) forwardQuery(implicit, first bool) error {
 		o.swallows = 1
 	}
 	l.query(sql, o)
-	l.bound = true
+	if l.bound = true; splitsCommit {
+		return s.forwardCutCommit()
+	}
 	return s.conclude()
 }
 

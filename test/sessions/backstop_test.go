@@ -1,6 +1,7 @@
 package sessions
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
@@ -98,6 +99,8 @@ func TestUncheckedReadDoesNotWaitForTheStandby(t *testing.T) {
 			{"off", "Q " + read + " | Q DISCARD ALL"},
 			{"off", "P - " + read + " | B | E | S"},
 			{"off", "Q BEGIN; " + read + " | Q COMMIT"},
+			{"off", "Q BEGIN; " + read + "; COMMIT;"},
+			{"local", "Q START TRANSACTION READ ONLY; " + read + "; SELECT 2; end"},
 		} {
 			c, other := s.proxied.With("synchronous_commit", play.level).Dial(t), s.behind.Dial(t)
 			other.MustQuery(t, "SELECT pg_advisory_lock(5)")
@@ -126,5 +129,24 @@ func TestSkipBesideAnUnloggedRowWaitsForTheStandby(t *testing.T) {
 			s.untilChecked(t, func() { c.MustQuery(t, "BEGIN; "+sql+"; ROLLBACK") })
 			expectWait(t, s, c, harness.Query(sql), sql)
 		}
+	})
+}
+
+func TestQueryWhoseCommitIsCutOffEndsAsDirectly(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := stageWithoutStandby(t, install)
+		s.behind.Exec(t, `CREATE TABLE once (k int UNIQUE); INSERT INTO once VALUES (1);
+			CREATE FUNCTION unseen(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE reverse(reverse(sql)); END'`)
+		for _, end := range []string{"COMMIT", "SELECT 1 / 0; COMMIT", "SELECT 1 +; COMMIT", "SET LOCAL work_mem = 5000; END;"} {
+			c, direct := s.proxied.Dial(t), s.behind.Dial(t)
+			for _, sql := range []string{"BEGIN; SELECT unseen('TABLE once'); " + end, "SHOW work_mem", "ROLLBACK"} {
+				if got, want := fmt.Sprint(c.Query(sql)), fmt.Sprint(direct.Query(sql)); got != want {
+					t.Fatalf("%s:\n%s\ndirectly:\n%s", sql, got, want)
+				}
+			}
+		}
+		const skips = "BEGIN; SELECT unseen('INSERT INTO once VALUES (1) ON CONFLICT DO NOTHING'); COMMIT"
+		expectWait(t, s, s.proxied.Dial(t), harness.Query(skips), skips)
 	})
 }

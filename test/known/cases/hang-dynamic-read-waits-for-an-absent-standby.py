@@ -1,6 +1,7 @@
 """While the synchronous standby is away, a Query of several statements waits for it if one of them only reads by SQL that comes from a table.
 
-So does that of a client with a temporary view, and a lone read before the node has noticed. Control: a lone read, afterwards.
+So does that of a client with a temporary view or a low level, and a lone read before the node has noticed. One from BEGIN to COMMIT does not.
+Control: a lone read, afterwards.
 Found by a model that checked the changed tests.
 """
 

@@ -1,0 +1,37 @@
+package session
+
+import (
+	"regexp"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+)
+
+// A Query from BEGIN to COMMIT has no place for beforeCommit. So where that may spare a read the wait for an absent
+// standby, its COMMIT is sent by itself.
+
+var lastCommit = regexp.MustCompile(`^(?i:commit|end)[ \t\r\n;]*$`)
+
+// cutCommit takes the COMMIT off the current Query, which begins a transaction, and reports whether it has.
+func (s *session) cutCommit() bool {
+	query := &s.query
+	text := s.summaryOf(query)
+	if len(text.Commands) != 2 || !text.StartsWith(classify.Begin, classify.Start) || text.Commands[1].Verb != classify.Commit ||
+		!s.asciiSafe || !s.waitsThoughItReads(query) || !lastCommit.Match(query.SQL[text.Commands[1].Head:]) {
+		return false
+	}
+	query.SQL, query.Classified = query.SQL[:text.Commands[1].Head], false
+	return true
+}
+
+// forwardCutCommit ends such a Query, whose other statements have been queued.
+func (s *session) forwardCutCommit() error {
+	if err := s.exchange(); err != nil {
+		return err
+	} else if s.tx != wire.TxOpen || s.link.stop != unstopped {
+		return s.conclude()
+	}
+	s.link.inFlight = inFlight{stage: atMessage}
+	s.query.SQL, s.query.Classified = []byte("COMMIT"), false
+	return s.forwardQuery(false, false)
+}
