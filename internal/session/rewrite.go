@@ -87,7 +87,7 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 }
 
 // readsPages finds what may read a sequence's page and draw nothing, which a call would take for a draw.
-var readsPages = regexp.MustCompile(`(?i)\b(alter|truncate|setval|pg_sequences|pg_sequence_last_value)\b`)
+var readsPages = regexp.MustCompile(`(?i)\b(alter|create|truncate|setval|pg_sequences|pg_sequence_last_value)\b`)
 
 // renewalOf returns the survey that a Query's statements need behind the given offset, if any do.
 func (s *session) renewalOf(st *prepared.Statement) (sql string, from int) {

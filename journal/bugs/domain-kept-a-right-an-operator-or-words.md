@@ -12,4 +12,7 @@ A call whose type a later statement's temporary table hides is refused with 0A00
 **Cost.** A connection for each transaction that sets a path or a role and uses such a domain: `hang-domain-under-set-local-role-costs-a-backend-for-each-transaction`.
 At first a mere overload of `citext` counted as a namesake too, which a model found in a second test.
 
+**Tried.** We built it without the rule on the right. The backend then stayed, and a role without that right stored three rows of three.
+Keeping the backend for the same role does not help, since a transaction names its role only once it has a backend. Only a change of some constraint makes a backend read the check again, and that needs DDL for each transaction.
+
 **Test.** The first case, and `spellings.sql` of `TestVerdicts`.

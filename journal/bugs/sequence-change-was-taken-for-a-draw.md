@@ -2,7 +2,7 @@
 
 Case: `wrong-lastval-fails-after-altering-a-sequence`. Found by a model testing the changes to `lastval()`.
 
-**How it showed.** `ALTER SEQUENCE ..; SELECT lastval()` failed with 55000. So did a call behind `TRUNCATE .. RESTART IDENTITY`, `setval` or `pg_sequences`.
+**How it showed.** `ALTER SEQUENCE ..; SELECT lastval()` failed with 55000. So did a call behind `CREATE TABLE` with a serial, `TRUNCATE .. RESTART IDENTITY`, `setval` or `pg_sequences`.
 
 **Cause.** A call knows of a draw by the count of reads of the sequence's page [since the survey](../sequence-values.md). Those statements read it too.
 
