@@ -27,8 +27,8 @@ func (l *link) mayDraw() bool { return l.reach.Kinds.Has(plain.Draws) }
 func (l *link) whereDrawn() carry.Draws {
 	r := &l.reach
 	undoes := r.vanishes || l.failed || l.detached || r.Kinds.Has(plain.Statements)
-	drops := l.mayDraw() && r.fills && slices.ContainsFunc(r.verdicts, func(v *plain.Verdict) bool {
-		return v.Kinds.Has(makesTables) && (undoes || v.Level == plain.Owner) || mayDropWithin(v)
+	drops := l.mayDraw() && slices.ContainsFunc(r.verdicts, func(v *plain.Verdict) bool {
+		return v.Kinds.Has(plain.DefinesWithin) || r.fills && v.Kinds.Has(makesTables) && (undoes || v.Level == plain.Owner)
 	})
 	return carry.Draws{Named: r.Sequences, Unnamed: r.Kinds.Has(plain.DrawsAny), Drops: drops}
 }

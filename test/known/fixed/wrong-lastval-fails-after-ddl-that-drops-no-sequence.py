@@ -14,6 +14,7 @@ DROPS = [
     ["BEGIN; SAVEPOINT a; CREATE TABLE b (id serial); INSERT INTO b DEFAULT VALUES; ROLLBACK TO a", "SELECT lastval()"],
     ["DO $$BEGIN PERFORM nextval('old'); DROP SEQUENCE old; END$$", "SELECT lastval()"],
     ["DO $$BEGIN PERFORM nextval('old'); DROP SEQUENCE old; END$$; SELECT lastval()"],
+    ["BEGIN; SELECT spend(); COMMIT", "SELECT lastval()"],
 ]
 OTHERS = [
     ["CREATE TABLE b (n int); INSERT INTO b VALUES (1); DROP TABLE b; SELECT lastval()"],
@@ -27,7 +28,7 @@ OTHERS = [
 
 def case(site):
     server = site.postgres(fsync="off")
-    server.sql("CREATE SEQUENCE own")
+    server.sql("CREATE SEQUENCE own", "CREATE FUNCTION spend() RETURNS void LANGUAGE plpgsql AS $$BEGIN PERFORM nextval('old'::text); DROP SEQUENCE old; END$$")
     node = site.proxy(server)
 
     def play(endpoint, requests):
