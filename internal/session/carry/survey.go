@@ -93,13 +93,14 @@ func readsSQL(oid string) string {
 }
 
 // sumSQL adds up the counts of all sequences that may be drawn from. Within one transaction those are locked.
+// Each has a weight of its own, or one that is dropped could make up for a draw from another.
 func (s *Survey) sumSQL() string {
 	from := "pg_catalog.pg_sequence"
 	if !s.Commits {
 		from = `(SELECT (SELECT seqrelid FROM pg_catalog.pg_sequence WHERE seqrelid OPERATOR(pg_catalog.=) relation) FROM pg_catalog.pg_lock_status()
 WHERE pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid()) AND pg_catalog.texteq(mode, ` + literal("RowExclusiveLock") + ")) locked"
 	}
-	return "(SELECT COALESCE(pg_catalog.sum(" + readsSQL("seqrelid") + "), 0)::pg_catalog.int8 FROM " + from + ")"
+	return "(SELECT COALESCE(pg_catalog.sum(pg_catalog.int84mul(" + readsSQL("seqrelid") + ", pg_catalog.hashoid(seqrelid))), 0)::pg_catalog.int8 FROM " + from + ")"
 }
 
 // SurveySQL returns a survey of a backend that may have drawn as d says. If it is a transaction by itself, the counts
