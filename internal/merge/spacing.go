@@ -18,6 +18,8 @@ import (
 const (
 	// A row's distance exceeds the grain by half as much as when it came, so that a backlog shrinks, and by maxMargin at most.
 	maxMargin = 10 * time.Millisecond
+	// Each held row needs a flush of its own, so under slow commits a backlog may grow. Rows beyond maxHeld keep no distance.
+	maxHeld = 256
 	// maxMeetings is how often a row is sent again. Each time counts as a setback.
 	maxMeetings = 4
 	// maxQueueing is how much longer than a grain a row may wait with a backend.
@@ -89,7 +91,7 @@ func (p *place) join() {
 	defer p.lock()()
 	p.series, p.space, p.lone = p.engine.spacing.use(p.key), p.grain+maxMargin, true
 	if last := p.series.last; last != nil {
-		if spare := (p.arrived - last.arrived).Abs() - p.grain; spare >= 0 {
+		if spare := (p.arrived - last.arrived).Abs() - p.grain; spare >= 0 && len(p.series.waiting) < maxHeld {
 			p.space = p.grain + min(spare/2, maxMargin)
 		} else {
 			p.space, p.lone, last.lone = 0, false, false
@@ -162,8 +164,8 @@ func (p *place) endAttempt(stored, duplicate bool) (again bool) {
 func (c *Client) awaitTurn(key plan.TimedKey) bool {
 	r := &c.row
 	if r.place == nil && key.Grain > 0 && !r.suspect {
-		if hash := r.SeriesKey(key); hash != 0 {
-			r.place = &place{engine: c.engine, bell: &c.waiter.bell, key: seriesKey{r.scope.Value().login.Database, hash}, grain: key.Grain, arrived: r.arrived}
+		if hash, grain := r.SeriesKey(key), key.GrainOf(r.Cells); hash != 0 && grain > 0 {
+			r.place = &place{engine: c.engine, bell: &c.waiter.bell, key: seriesKey{r.scope.Value().login.Database, hash}, grain: grain, arrived: r.arrived}
 			r.place.join()
 			c.lastPlace = r.place
 		}

@@ -71,3 +71,17 @@ func TestRowsThatCameTogetherDoNotWait(t *testing.T) {
 		t.Errorf("the last row starts only at %v", last)
 	}
 }
+
+func TestBacklogOfASeriesIsBounded(t *testing.T) {
+	const rows, apart, eachFlush = 3000, 2 * time.Millisecond, 5 * time.Millisecond
+	starts := startsAfterStall(t, rows, apart, func(p *place) {
+		for !p.mayStart() {
+			<-p.bell.rung
+		}
+		time.Sleep(eachFlush)
+		p.noteSent()
+	})
+	if late := starts[rows-1] - rows*apart; late > 2*maxHeld*eachFlush {
+		t.Errorf("the last row starts %v late", late)
+	}
+}

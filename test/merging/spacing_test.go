@@ -46,3 +46,31 @@ func TestRowsThatCameApartGetNoEqualKeys(t *testing.T) {
 		}, harness.OutwaitLocks...)
 	})
 }
+
+func TestRowsWithAnIDInTheirKeyAreNotHeldApart(t *testing.T) {
+	const maker = `CREATE FUNCTION sortable() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN extract(epoch FROM clock_timestamp()) || md5(random()::text); END'`
+	eachNamed(t, map[string]string{
+		"an identity": "bigint GENERATED ALWAYS AS IDENTITY",
+		"a text":      "text DEFAULT gen_random_uuid()",
+		"a function":  "text DEFAULT sortable()",
+	}, func(t *testing.T, id string) {
+		schema := []string{maker, "CREATE TABLE t (k int, id " + id + ", at timestamptz(3) DEFAULT now(), PRIMARY KEY (id, at)); GRANT ALL ON t TO writer"}
+		eachStage(t, schema, func(t *testing.T, s *stage) {
+			row := numbered("INSERT INTO t VALUES ($1)")
+			harness.Eventually(t, "two rows that came apart to share a commit", func() bool {
+				clients, resume := s.crowd(s.proxied().As("writer", ""), 2).clients, s.paused()
+				for i, client := range clients {
+					harness.Must(t, client.Send(row(0)))
+					harness.Eventually(t, "the row to be parked", func() bool { return s.metrics().Parked() > i })
+					time.Sleep(time.Millisecond)
+				}
+				resume()
+				for _, client := range clients {
+					expect(t, client, "")
+					client.Close()
+				}
+				return s.count("SELECT count(*) - count(DISTINCT xmin::text) FROM t") > 0
+			})
+		})
+	})
+}

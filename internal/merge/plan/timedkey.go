@@ -17,6 +17,28 @@ import (
 type TimedKey struct {
 	Grain time.Duration // to which the time is rounded, or zero if there is no such key
 	Rest  []int         // rows meet only if they agree in these slots
+
+	words  []int // the slots that may say how the time is rounded, since a statement's literals are lifted
+	scales bool  // an epoch would be multiplied
+}
+
+// GrainOf returns the grain for one row, or zero.
+func (k TimedKey) GrainOf(cells []value.Cell) time.Duration {
+	const longestWord = 32
+	grain := k.Grain
+	for _, slot := range k.words {
+		switch word := cells[slot].Bytes; {
+		case len(word) > longestWord:
+		case !k.scales && countsEpoch.Match(word):
+			grain = max(grain, time.Second)
+		default:
+			grain = max(grain, grainOf("'"+string(word)+"'"))
+		}
+	}
+	if grain >= coarseGrain {
+		return 0
+	}
+	return grain
 }
 
 const (
@@ -42,15 +64,35 @@ func (b *builder) buildTimedKey() {
 		for _, name := range b.inTableOrder(key.Columns) {
 			c := b.columns[name]
 			own.Grain, own.Rest = max(own.Grain, b.grainIn(key, c)), append(own.Rest, c.slots...)
+			if c.coarse {
+				own.words = append(own.words, c.slots...)
+				own.scales = own.scales || !value.IsInteger(c.base.OID) || strings.Contains(strings.ReplaceAll(c.sql, rowTime, ""), "*")
+			}
 		}
 		switch {
-		case own.Grain == 0, own.Grain >= coarseGrain, b.isNew(key):
+		case own.Grain == 0, own.Grain >= coarseGrain, slices.ContainsFunc(key.Columns, b.mayBeID):
 		case timed.Grain == 0:
 			*timed = own
 		default:
 			timed.Grain = max(timed.Grain, own.Grain)
 			timed.Rest = slices.DeleteFunc(timed.Rest, func(slot int) bool { return !slices.Contains(own.Rest, slot) })
 		}
+	}
+}
+
+// mayBeID reports whether a column may differ in each row whatever its time and slots. Holding such rows back would only slow them.
+func (b *builder) mayBeID(name string) bool {
+	switch c := b.columns[name]; {
+	case len(c.draws) > 0:
+		return true
+	case b.temporal(c.base.Type):
+		return false
+	case c.changed, c.Generated:
+		return true
+	case c.given != nil && (c.given.LooksUp() || len(c.given.Sourced) > 0):
+		return len(c.slots) == 0
+	default:
+		return c.fresh && (!strings.Contains(strings.ToLower(c.sql), "epoch") || strings.Contains(strings.ToLower(c.sql), "random"))
 	}
 }
 
