@@ -14,7 +14,9 @@ SECOND = "date_trunc('second', clock_timestamp())"
 SCHEMA = [
     "CREATE TABLE readings (device int, at timestamptz, PRIMARY KEY (device, at))",
     f"CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.at := {SECOND}; RETURN NEW; END$$",
-    f"ALTER TABLE readings ALTER at SET DEFAULT {SECOND}" if CONTROL else "CREATE TRIGGER stamp BEFORE INSERT ON readings FOR EACH ROW EXECUTE FUNCTION stamp()",
+    f"ALTER TABLE readings ALTER at SET DEFAULT {SECOND}"
+    if CONTROL
+    else "CREATE TRIGGER stamp BEFORE INSERT ON readings FOR EACH ROW EXECUTE FUNCTION stamp()",
 ]
 INSERT = "INSERT INTO readings VALUES ($1) ON CONFLICT DO NOTHING"
 WARM_UP = 4
