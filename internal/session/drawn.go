@@ -133,9 +133,9 @@ func (s *session) askDraws(d carry.Draws, insists carry.Insistence) (all [][]str
 func (s *session) narrowDraws() carry.Draws {
 	l, d := s.link, s.link.whereDrawn()
 	counted := func() bool { return plain.Now() < l.keptTill }
-	if sql := s.sequences.NarrowingSQL(d); sql != "" && counted() && !l.detached && s.holds&carry.Unread == 0 {
-		if rows, _ := s.ask("SET LOCAL statement_timeout = 0; " + sql + " WHERE " + lease.UnzeroedSQL); len(rows) > 0 && counted() {
-			d.Narrow(rows[0], s.holds != 0)
+	if sql := s.sequences.NarrowingSQL(d, s.holds != 0); sql != "" && counted() && !l.detached && s.holds&carry.Unread == 0 {
+		if rows, _ := s.ask("SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 1; SET LOCAL jit = off; " + sql + " WHERE " + lease.UnzeroedSQL); len(rows) > 0 && counted() {
+			d.Narrow(rows[0])
 		}
 	}
 	return d

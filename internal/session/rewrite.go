@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"regexp"
 	"slices"
 
@@ -109,8 +108,8 @@ var dropsDrawn = regexp.MustCompile(`(?is)\b(insert|merge|copy|nextval)\b.*?;\s*
 // droppedAt returns the offset behind which a text may have lost all sign of its own draw, or else the text's length.
 func (s *session) droppedAt(text *prepared.Statement) int {
 	if l := s.link; s.sequences.Any() && l.mayDraw() && l.reach.Kinds.Has(plain.Temporary|plain.Definitions) {
-		if text.Summary.Count > 1 && mayDropWithin(s.resolve(text, nil)) {
-			return max(0, bytes.IndexByte(text.SQL, ';')) // that code may do both
+		if mayDropWithin(s.resolve(text, nil)) {
+			return 0 // that code may do both
 		}
 		if at := dropsDrawn.FindIndex(text.SQL); at != nil {
 			return at[1]

@@ -12,7 +12,7 @@
 
 **Open.** The server may zero the counts a second after the mark, so a slow transaction still loses the value. So does one that makes or drops a sequence without drawing from it, since nothing then tells the two apart: `wrong-lastval-is-forgotten-after-slow-ddl`.
 
-Random queries, compared with a direct connection, also found the reverse, before and after this fix: an old ID in place of 55000. A function's DDL had counted only in a text that began with a query, which is mended.
+Random queries, compared with a direct connection, also found the reverse, before and after this fix: an old ID in place of 55000. A function's DDL had counted only in a text that began with a query, and not for a call in its own statement (`wrong-lastval-gives-an-older-id-after-a-function-with-a-scratch-table`). Both are mended.
 An owner's draws are not read back, and its backend has no mark, so the same rule would cost it `lastval()` after any such DDL. That stays open: `wrong-owner-keeps-lastval-after-a-dropped-draw`.
 
 **Test.** The case.

@@ -6,10 +6,11 @@ Case: `hang-computed-nextval-probes-every-sequence-the-session-has-used`. Found 
 
 **Cause.** All of the session's values were read back behind each such transaction.
 
-**Fix.** One query asks which of them the backend has read since its mark, and only those are read back. That counts only within a second of the mark, since the server may then zero the counts, and not on a pinned backend, which may draw from its cache.
+**Fix.** One query asks which of them the backend has read since its mark, and only those are read back. That counts only within a second of the mark, since the server may then zero the counts. A pinned backend may draw from its cache, so there those with a `CACHE` are read too.
+We first read all on a pinned backend, and a tester found that each statement beside a temporary table then paid for them.
 
 **Tried.** We first forgot all but 256 values after 16 such probes. Their `currval()` then failed with 55000: `wrong-currval-is-forgotten-after-many-unnamed-draws`.
 
-**Cost.** With 6,000 sequences such an insert took 6.4 ms, and 2.8 ms with 50 (one run on a busy machine). A pinned client, or a transaction of over half a second, still pays for all.
+**Cost.** With 6,000 sequences such an insert took 6.4 ms, and 2.8 ms with 50 (one run on a busy machine). A transaction of over half a second still pays for all.
 
 **Tests.** That case, and `TestRepeatedProbesDoNotGrowWithTheSequences`.

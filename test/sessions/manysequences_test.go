@@ -95,5 +95,9 @@ func TestPinnedClientHasCurrvalOfManySequences(t *testing.T) {
 		c.MustQuery(t, "CREATE SEQUENCE cached CACHE 10; SELECT nextval('cached')")
 		c.MustQuery(t, "SELECT "+strings.Join(forSequences("nextval('many%d_id_seq')"), "+"))
 		expectValues(t, c, "SELECT nextval('cached'), currval('cach' || 'ed')", "2|2")
+		c.MustQuery(t, "SELECT pg_sleep(0.5)") // for a new mark
+		c.MustQuery(t, "SELECT nextval(reverse('dehcac')), nextval('many0_id_seq')")
+		c.MustQuery(t, "SELECT pg_advisory_unlock(1)")
+		expectValues(t, c, "SELECT currval('cached')", "3")
 	})
 }

@@ -60,21 +60,22 @@ type Draws struct {
 const noneDroppedSQL = "pg_catalog.int84eq(GREATEST(pg_catalog.pg_stat_get_xact_tuples_inserted(2224::pg_catalog.oid), " +
 	"pg_catalog.pg_stat_get_xact_tuples_deleted(2224::pg_catalog.oid)), 0)"
 
-// NarrowingSQL returns the query for Narrow, if that may spare a probe much, or save a value.
-func (q *Sequences) NarrowingSQL(d Draws) string {
+// NarrowingSQL returns the query for Narrow, if that may spare a probe much, or save a value. It lists the sequences that
+// were read, and any that were dropped. A pinned backend may also have drawn from its cache, which no count shows.
+func (q *Sequences) NarrowingSQL(d Draws, pinned bool) string {
 	if (!d.Drops || !q.Any()) && (!d.Unnamed || len(q.current) <= fewSequences) {
 		return ""
 	}
-	return "SELECT " + noneDroppedSQL + ", pg_catalog.array_to_string(ARRAY(SELECT s FROM pg_catalog.unnest(" + OIDArray(oidsOf(q.current)) +
-		") s WHERE pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(s), 0)), ' ')"
+	doubted := "pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(s), 0) OR NOT (SELECT " + noneDroppedSQL + ") AND " + mayRead("s") + " IS NULL"
+	if pinned {
+		doubted += " OR s OPERATOR(pg_catalog.=) ANY (SELECT seqrelid FROM pg_catalog.pg_sequence WHERE pg_catalog.int84gt(seqcache, 1))"
+	}
+	return "SELECT " + noneDroppedSQL + ", pg_catalog.array_to_string(ARRAY(SELECT s FROM pg_catalog.unnest(" + OIDArray(oidsOf(q.current)) + ") s WHERE " + doubted + "), ' ')"
 }
 
-// Narrow takes that query's row, from a backend whose counts cover the transaction. A pinned one may have drawn from its cache, which no count shows.
-func (d *Draws) Narrow(row []string, pinned bool) {
-	if row[0] != "t" {
-		return
-	}
-	d.Drops, d.counted = false, !pinned
+// Narrow takes that query's row, from a backend whose counts cover the transaction.
+func (d *Draws) Narrow(row []string) {
+	d.Drops, d.counted = d.Drops && row[0] != "t", true
 	for text := range strings.FieldsSeq(row[1]) {
 		v, _ := parseValue(text)
 		d.read = append(d.read, v.OID)

@@ -36,7 +36,7 @@ func TestRepeatedProbesDoNotGrowWithTheSequences(t *testing.T) {
 	if len(q.current) != 2000 {
 		t.Errorf("the probes left %d values", len(q.current))
 	}
-	d.Narrow([]string{"t", "20000 20007"}, false)
+	d.Narrow([]string{"t", "20000 20007"})
 	if parts := len(q.ProbeSQL(d, OnNone)); parts > 1 {
 		t.Errorf("a probe has %d parts", parts)
 	}
