@@ -20,9 +20,11 @@ import (
 const orphanLife = 1500 * time.Millisecond
 
 // transactionsSQL lists the other sessions with their transactions, whether each is idle, and whether it may be waiting in its commit.
-// A procedure has no transaction between two. The login may not see what other roles wait for; its parameter says whether those count.
+// A procedure has no transaction between two. The login may not see what other roles wait for; $1 says whether those count,
+// and $2 whether they do so with no standby.
 const transactionsSQL = `SELECT a.pid, l.virtualxid, a.state = 'idle',
-	a.backend_xid IS NOT NULL AND (a.state IS NULL AND $1::pg_catalog.bool OR a.wait_event ~* '^(SyncRep|WAL|CommitDelay)')
+	a.backend_xid IS NOT NULL AND (a.state IS NULL AND $1::pg_catalog.bool AND ($2::pg_catalog.bool OR ` + backend.StandbySQL + `)
+		OR a.wait_event ~* '^(SyncRep|WAL|CommitDelay)')
 FROM pg_catalog.pg_stat_get_activity(NULL) a LEFT JOIN pg_catalog.pg_lock_status() l ON a.pid = l.pid AND l.virtualxid = l.virtualtransaction
 WHERE a.usesysid IS NOT NULL AND a.pid <> pg_catalog.pg_backend_pid()`
 
@@ -46,14 +48,14 @@ func (p *Pool) SuspectOrphans() {
 // watchOrphans is the health check's part.
 func (p *Pool) watchOrphans(conn *backend.Conn) error {
 	p.mu.Lock()
-	o, asked := p.orphans, time.Now()
+	o, asked, room := p.orphans, time.Now(), p.full.refusal == nil // for the backend that would try the disk
 	p.unlock()
 	if o == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, p.upstream.Config().ConnectTimeout)
 	defer cancel()
-	rows, err := conn.Query(ctx, transactionsSQL, strconv.FormatBool(!o.released.Load()))
+	rows, err := conn.Query(ctx, transactionsSQL, strconv.FormatBool(!o.released.Load()), strconv.FormatBool(room))
 	young := asked.Sub(o.since) < orphanLife
 	if _, withheld := wire.Refusal(err); err != nil && !withheld {
 		return err
