@@ -78,6 +78,7 @@ type Engine struct {
 	passed    passedLog
 	switches  switches
 	spacing   spacing
+	held      atomic.Int64 // by all clients; see holdReplies
 
 	// schemaChanged is when DDL last passed through this node.
 	schemaChanged instant

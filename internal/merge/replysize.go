@@ -33,3 +33,36 @@ func (s *replySize) streams() bool {
 
 // hasGrown reports whether its form's replies have become huge since a row parked.
 func (r *row) hasGrown() bool { return r.reply.loud.Load() && !r.measures }
+
+// maxHeldReplies is how many bytes of units' huge results may wait for their clients to read them. Beyond that, such units stream theirs.
+const maxHeldReplies = 8 << 20
+
+// So few units over maxUnitReplies fit a batch that they always do. Copying their results would outrun the collector.
+const maxUnitReplies = 256 << 10
+
+// holdReplies counts a committed unit's results until Answered, if they are huge.
+func (r *row) holdReplies() {
+	var size int64
+	for _, m := range r.unit.list {
+		size += int64(len(m.row.Reply))
+	}
+	if size > hugeRow {
+		r.held += size
+		r.waiter.engine.held.Add(size)
+		r.noteBacklog()
+	}
+}
+
+func (r *row) noteBacklog() {
+	if r.held > maxUnitReplies || r.held > 0 && r.waiter.engine.held.Load() > maxHeldReplies {
+		r.reply.noteHuge()
+	}
+}
+
+// Answered says that the session has passed on the last Result.
+func (c *Client) Answered() {
+	if c.row.held > 0 {
+		c.engine.held.Add(-c.row.held)
+		c.row.held = 0
+	}
+}

@@ -105,6 +105,7 @@ func (r *Result) setAnswer(v *verdict, row *row) {
 			r.Row = row.Reply
 		}
 		v.reply.note(row.Reply, row.Notices)
+		row.noteBacklog()
 	}
 	r.addOwnDraws(v, row)
 	r.addCodeDraws(row)

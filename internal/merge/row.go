@@ -27,6 +27,7 @@ type row struct {
 	reply     *replySize
 	bytes     int
 	expected  int           // bytes of results
+	held      int64         // see holdReplies
 	arrived   time.Duration // or came back from a wait for a backend
 	pause     time.Duration // that its client usually makes between inserts
 	blockedAt time.Duration // when it was first given back for a lock; zero if it has not been
@@ -64,6 +65,9 @@ type attempt struct {
 // giveBack returns the row, whose outcome is set, to its client.
 func (r *row) giveBack() {
 	w := r.waiter
+	if r.unit != nil && r.outcome == Committed {
+		r.holdReplies()
+	}
 	if r.place != nil && r.place.endAttempt(r.outcome == Committed && r.Fate == flush.Stored, r.isDuplicate()) {
 		r.outcome = replan
 	}

@@ -142,9 +142,6 @@ func (u *unit) answer(of *Result) *Result {
 	for _, m := range u.list {
 		size += len(m.row.Reply)
 	}
-	if size > hugeRow { // a client that reads slowly would keep them all
-		u.list[0].verdict.reply.noteHuge()
-	}
 	results, replies := make([]Result, 0, 1+u.list[len(u.list)-1].statement), make([]byte, 0, size)
 	of.Sequences = of.Sequences[:0]
 	for statement := range u.statements {

@@ -67,6 +67,7 @@ func (o *offering) MayWrite() bool {
 
 // answerInsert waits for the merge engine, and answers the request unless it must pass through.
 func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, err error) {
+	defer s.merger.Answered()
 	var refusal *wire.Error
 	result := s.merger.Finish(func(table pool.Table, patience time.Duration) (over bool) {
 		refusal = s.acquireAlone(r, st, need{class: pool.Waiter, table: table, limit: patience})

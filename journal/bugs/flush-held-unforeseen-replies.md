@@ -7,7 +7,11 @@ Cases: `crash-burst-of-wide-results-behind-a-small-one-exhausts-memory`, `crash-
 **Cause.** A batch was cut by its form's last replies. Notices and items with a text search had no other bound, and results only one for each row.
 
 **Fix.** A flush whose replies could exceed 4 MiB reads them before it sends its Sync. Past that bound it discards them and rolls back, and the sessions run its rows.
-That alone left 207 to 425 MB, since committed results waited for their clients. So a unit that has returned over 64 KB now sends its form's next rows to their sessions, those that are parked too.
+That alone left 207 to 425 MB, since committed results waited for their clients. So a unit that has returned over 256 KB now sends its form's next rows to their sessions, those that are parked too.
+One over 64 KB does so while 8 MiB of such results wait.
+
+At first every unit over 64 KB did. Replays have few backends, so 600 such units with a timeout of a second mostly failed: `wrong-timeout-fails-a-burst-of-units-with-wide-results`, which a model testing wide results found.
+With only the test of what waits, the first case peaked at 265 to 285 MB in three runs of six, since the copies outran the collector.
 
 | Considered | Why not |
 |---|---|
@@ -16,6 +20,7 @@ That alone left 207 to 425 MB, since committed results waited for their clients.
 | Assume the worst of each row | Every batch that returns a text would have 16 rows |
 
 **Cost.** One more round trip, with the rows' locks held, for a flush that may raise a notice or returns a text search, and for one with over 64 rows that return a computed or stored value of variable length. It was not measured.
+A burst of units over 256 KB can outlast its clients' timeouts while it waits for backends.
 A suspect that may raise a notice runs in its session.
 
-**Tests.** `TestBatchWithUnforeseenRepliesRunsRowByRow`, `TestUnitsWithHugeResultsRunAlone` and the second case. The first depends on the collector's timing, and is not kept.
+**Tests.** `TestBatchWithUnforeseenRepliesRunsRowByRow`, `TestUnitsWithHugeResultsRunAlone`, `TestWideUnitsStreamOnlyBehindABacklog` and the second case. The first depends on the collector's timing, and is not kept.

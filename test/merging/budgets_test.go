@@ -142,7 +142,7 @@ func TestUnitsWithHugeResultsRunAlone(t *testing.T) {
 	eachStage(t, []string{"CREATE TABLE t (k int, v text DEFAULT repeat('x', 40000))"}, func(t *testing.T, s *stage) {
 		client := s.proxied().Dial(t)
 		for range 10 {
-			if rows := client.MustQuery(t, "INSERT INTO t VALUES (1), (2) RETURNING v"); len(rows) != 2 {
+			if rows := client.MustQuery(t, "INSERT INTO t VALUES (1), (2), (3), (4), (5), (6), (7) RETURNING v"); len(rows) != 7 {
 				t.Fatalf("got %d rows", len(rows))
 			}
 		}

@@ -1,0 +1,25 @@
+package merge
+
+import "testing"
+
+func TestWideUnitsStreamOnlyBehindABacklog(t *testing.T) {
+	const size = 2 * hugeRow
+	e, form := new(Engine), new(replySize)
+	commit := func() *Client {
+		c := e.NewClient(absentSession{})
+		c.row.Reply, c.row.reply, c.row.outcome, c.row.unit = make([]byte, size), form, Committed, new(unit)
+		c.row.unit.list = []*member{{row: &c.row}}
+		c.row.giveBack()
+		return c
+	}
+	for range maxHeldReplies / size {
+		commit().Answered()
+		commit()
+	}
+	if form.streams() {
+		t.Error("it streams within the bound")
+	}
+	if commit(); !form.streams() {
+		t.Error("it does not stream beyond the bound")
+	}
+}
