@@ -7,6 +7,7 @@
 **Cause.** A new backend was given only those of a client's [old defaults](../login-defaults.md) that any role may set.
 
 **Fix.** It is given all that its role may set. `session_replication_role` and `lo_compat_privileges` are given in any case, since they decide what is stored. If the server refuses that, the client gets 42501.
+At first it did so even if the value had stayed the same, which a tester found (`wrong-replication-role-set-to-its-own-value-fails-connected-clients`). A removed default is taken to leave PostgreSQL's own value.
 
 **Cost.** Such a change ends the older clients of a role without the right, once they need a new backend.
 

@@ -151,6 +151,10 @@ func (d *Defaults) FencedBy(current *Defaults) bool {
 // ReadOnly reports whether the role or the database makes transactions read-only.
 func (d *Defaults) ReadOnly() bool {
 	value, _ := d.set.Get(settingReadOnly)
+	return isOn(value)
+}
+
+func isOn(value string) bool {
 	value = strings.ToLower(value)
 	return value == "on" || value != "" && strings.ContainsAny(value[:1], "ty1") // the server has checked it, and takes any prefix
 }
@@ -167,11 +171,13 @@ func (d *Defaults) Restoring(current *Defaults) (params Settings) {
 	for _, side := range []Settings{d.set, current.set} {
 		for name := range side.All() {
 			old, wasSet := d.set.Get(name)
-			if now, set := current.set.Get(name); set == wasSet && now == old {
+			now, set := current.set.Get(name)
+			if set == wasSet && now == old {
 				continue
 			}
 			_, protected := was.protected.Get(name)
 			switch value, settable := was.settable.Get(name); {
+			case settable && keepsVital(name, value, now): // which the role may not be allowed to say
 			case settable:
 				params = params.With(name, value)
 			case name == settingRole:
@@ -182,4 +188,9 @@ func (d *Defaults) Restoring(current *Defaults) (params Settings) {
 		}
 	}
 	return params
+}
+
+// keepsVital reports whether a default, which is empty if there is none, leaves one of valuesSQL's two settings its value.
+func keepsVital(name, value, now string) bool {
+	return name == "session_replication_role" && strings.EqualFold(value, cmp.Or(now, "origin")) || name == "lo_compat_privileges" && isOn(value) == isOn(now)
 }
