@@ -14,4 +14,6 @@ Case: `leak-merged-call-takes-anothers-plan-of-a-new-branch`. Found by the model
 
 **Still open.** `leak-declared-type-outlives-a-revoked-schema`. A function with a `%TYPE` variable passes through, and its backend keeps that type until it closes. Putting rights into the type's version would close those backends at every `GRANT` of a role, which is plain use where roles are short-lived. That was judged on paper.
 
+`leak-kept-plan-outlives-a-revoked-built-in-function` is open too, and was not tried: the check reads no right to a built-in function, and no name of a search configuration.
+
 **Test.** `TestFlushKeepsNoPlanOfABranchPastAChange`. Five of its six changes failed before; 15 and 18 drop a policy's plan themselves.

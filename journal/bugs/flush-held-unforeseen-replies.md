@@ -23,4 +23,6 @@ With only the test of what waits, the first case peaked at 265 to 285 MB in thre
 A burst of units over 256 KB can outlast its clients' timeouts while it waits for backends.
 A suspect that may raise a notice runs in its session.
 
-**Tests.** `TestBatchWithUnforeseenRepliesRunsRowByRow`, `TestUnitsWithHugeResultsRunAlone`, `TestWideUnitsStreamOnlyBehindABacklog` and the second case. The first depends on the collector's timing, and is not kept.
+**Still open before PostgreSQL 17.** Nothing on those servers ends a flush that waits for its Sync. A stopped node so kept the keys of any row whose trigger has a `RAISE`: `hang-stopped-node-keeps-the-keys-of-a-wholly-sent-flush`, which a model testing a stopped node found. That is the likelier harm, so flushes do not wait there.
+
+**Tests.** `TestBatchWithUnforeseenRepliesRunsRowByRow`, `TestUnitsWithHugeResultsRunAlone` and `TestWideUnitsStreamOnlyBehindABacklog`.

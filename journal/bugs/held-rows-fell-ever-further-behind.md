@@ -9,6 +9,7 @@ Cases: `hang-steady-inserts-keyed-by-an-id-and-milliseconds-fall-ever-further-be
 **Fix.** A key needs no distance if any column is drawn, or is no time and is random or set by a function, a trigger or a generated column. A series holds 256 rows at most. Each row's own values may name its grain.
 
 **Cost.** Rows beyond those 256 can be dropped again, and so can those whose key only looks like an ID.
+A series whose rows come just over a grain apart catches up slowly: at one a second under a key in seconds, it stays almost a whole pause late. That wait counts towards `park-timeout`, so a second pause can refuse its rows with 53000.
 
 **Still open.** `loss-rows-of-unstudied-forms-keyed-by-a-rounded-time-meet-after-a-pause` and `loss-rows-whose-trigger-rounds-their-key-to-seconds-meet-after-a-pause`. Neither was tried.
 

@@ -9,6 +9,7 @@ import (
 
 // A flush holds its rows' results and notices until it has committed. If those could be too many, it sends its Sync only
 // once it has read them. If they are, it drops them and rolls back, and the rows' sessions stream them.
+// It waits so only where the server would end it, or a stopped node would keep its keys locked.
 
 // maxReplies is several times what a batch is expected to get.
 const maxReplies = 4 << 20
@@ -17,7 +18,7 @@ var errOverflow = errors.New("the batch's results and notices are too large")
 
 // commit ends the flush's transaction.
 func (p *program) commit() ending {
-	if p.mayOverflow() {
+	if p.backend.ServerEndsStuckFlushes() && p.mayOverflow() {
 		if failure := p.readAhead(); failure != nil {
 			return ending{failure: failure}
 		}

@@ -1,15 +1,18 @@
-"""A merged row's trigger sends a notice of 100 MB. The node holds it several times over, and no budget counts it.
+"""Before PostgreSQL 17. A merged row's trigger sends a notice of 100 MB. The node holds it several times over, and no budget counts it.
 
 Control: the insert is in a transaction, and so passes through.
+Shows by chance.
 """
 
 import pathlib
 import re
 
-from rig import CONTROL, expect, main
+from rig import CONTROL, Skip, expect, main
 
 
 def case(site):
+    if site.version >= 17:
+        raise Skip("a flush can wait for its replies on this server")
     server = site.postgres()
     server.sql(
         "CREATE TABLE t (bytes int)",
