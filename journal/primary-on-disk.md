@@ -14,3 +14,15 @@ The file is named after the cluster, so nodes may share a folder, and one that i
 So a node that has missed a failover starts as before. A folder that cannot be written costs a warning, since the released unit and image have none.
 
 **What remains.** A node with an empty disk, or one that was down throughout the failover, takes an old primary that alone answers, as libpq does: `loss-new-node-takes-an-old-primary-that-alone-answers`.
+
+## What its first form missed
+
+A model testing restarts found these. Each case is in test/known/fixed.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `loss-hosts-that-came-by-reload-are-not-noted-for-a-restart` | A node with one host noted nothing | It does, but waits for no disk |
+| `loss-node-that-moved-by-a-restart-returns-to-the-old-cluster` | Only clusters that the process had met learnt of the move | So does each list that names one of its hosts |
+| `loss-restarted-node-returns-to-an-old-primary-that-has-got-ahead` | The list counted only for the first search | It fills the node's memory of the hosts that it has left |
+| `loss-node-undoes-a-failback-when-the-abandoned-primary-returns` | The abandoned server counted as a successor that the node had missed | One that it has left does not |
+| `tool-failback-by-pause-is-shut-out-if-the-later-primary-refuses-logins` | Another host's refusal hid the need for a pause | That need goes first |

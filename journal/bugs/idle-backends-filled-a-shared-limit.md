@@ -11,3 +11,5 @@ Case: `wrong-idle-backends-of-one-node-fill-a-roles-limit-for-another`. Found by
 **Cost.** Such a login opens backends again after a lull.
 
 **Test.** The case, in test/known/fixed.
+
+**The fix went too far at first.** It applied under any limit, and so took backends that an old password could not replace: `hang-connection-limit-takes-the-backends-of-an-old-password`, found by a model testing restarts. A node now keeps its equal share.

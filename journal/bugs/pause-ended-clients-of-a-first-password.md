@@ -11,3 +11,5 @@ Case: `wrong-pause-ends-clients-whose-role-has-got-a-password`. Found by a model
 **Cost.** A look-up for each such login. A first password that is set during the pause still ends them, since a purge then leaves no trace.
 
 **Test.** The case, in test/known/fixed.
+
+At first a client that logged in during the pause kept a backend too: `tool-login-in-a-pause-keeps-its-database-from-being-copied`, found by a model testing restarts. Only earlier clients count now.

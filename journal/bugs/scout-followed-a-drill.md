@@ -11,3 +11,6 @@ Case: `loss-node-leaves-a-working-primary-for-a-standby-promoted-in-a-drill`. Fo
 **Cost.** A new node that has taken an old primary stays there if it has seen commits, or the true one has had a checkpoint since. A restarted node [does not take it](../primary-on-disk.md).
 
 **Test.** The case, in test/known/fixed.
+
+**The fix went too far at first.** A true primary that returned from a crash has a new checkpoint, and was never taken: `loss-node-stays-on-an-old-primary-if-the-true-one-returns-from-a-crash`, found by a model testing restarts.
+The checkpoint that ends a recovery on an unchanged timeline now counts too. So a promoted copy is taken if it has crashed out of the node's sight, and has got further than the primary.

@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
-
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // A server that was restored, or a standby that was promoted without the latest commits, gives out their IDs again, of rows
@@ -157,7 +155,7 @@ func (u *Upstream) followHistory(ctx context.Context, c *Conn) error {
 	}
 	began, moment := time.Now(), u.history.nextMoment()
 	rows, err := c.QueryPrepared(ctx, progressSQL)
-	if _, c.hidesProgress = wire.Refusal(err); c.hidesProgress {
+	if c.hidesProgress = Withheld(err); c.hidesProgress {
 		u.blindToLoss.Do(func() {
 			u.log.Warn("cannot read the position in the log, so clients may stay connected across a restore", "error", err)
 		})

@@ -54,6 +54,12 @@ const (
 pg_catalog.date_part('epoch', pg_catalog.now() - pg_catalog.pg_postmaster_start_time())::pg_catalog.numeric`
 )
 
+// Withheld reports whether the server has refused a query, and not merely cancelled it.
+func Withheld(err error) bool {
+	e, refused := wire.Refusal(err)
+	return refused && e.Code != wire.CodeCancelled
+}
+
 // readRow returns nil if the server withholds the answer, as some managed services do.
 func (c *Conn) readRow(sql string, columns int) ([]string, error) {
 	rows, err := c.script(sql)

@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // ErrDemoted matches a dial's error if the known primary itself, and not just another host, has said that it is none.
@@ -39,9 +41,19 @@ func (u *Upstream) TakesLogins(ctx context.Context) bool {
 	return err == nil || isRefusal(err)
 }
 
+// cancelledLogins bounds the tries of the proxy's own login, whose failure would start an outage.
+const cancelledLogins = 5
+
 func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login, kind Kind, params Settings) (*Conn, error) {
 	dialIn := func(t *target, login Login) (*Conn, error) {
-		return u.tryRoutes(t, h, func(h host) (*Conn, error) { return u.dialRoute(ctx, t, h, login, kind, params) })
+		return u.tryRoutes(t, h, func(h host) (c *Conn, err error) {
+			for range cancelledLogins {
+				if c, err = u.dialRoute(ctx, t, h, login, kind, params); kind != Own || !wire.HasCode(err, wire.CodeCancelled) {
+					break
+				}
+			}
+			return c, err
+		})
 	}
 	dial := func(login Login) (*Conn, error) {
 		if kind != Own || login.Database != t.own.Database {

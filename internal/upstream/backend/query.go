@@ -63,7 +63,7 @@ func (c *Conn) Script(ctx context.Context, sql string) (rows [][]string, err err
 	return c.exchangeRows(ctx, wire.AppendQuery(nil, sql))
 }
 
-func (c *Conn) script(sql string) ([][]string, error) { return c.roundTrip(wire.AppendQuery(nil, sql)) }
+func (c *Conn) script(sql string) ([][]string, error) { return c.insist(wire.AppendQuery(nil, sql)) }
 
 // appendRun appends one execution of the unnamed statement.
 func appendRun(dst []byte, values ...[]byte) []byte {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/conninfo"
 )
@@ -54,12 +55,12 @@ func (u *Upstream) registered(system string) (primaries []Appointment) {
 // outdated reports whether a node that has met no primary since its start had left c's server before that.
 // If all other hosts say that they take no writes, or the later primary is off the list, the operator has gone back.
 func (u *Upstream) outdated(c *Conn, answers []answer) bool {
-	primaries := u.registered(c.lineage.system)
+	primaries := u.listed(c.lineage.system)
 	if len(primaries) == 0 {
 		return false
 	}
 	last := primaries[len(primaries)-1]
-	if last.Address == c.server.address || last.Started == c.server.started || c.lineage.succeeds(last.lineage()) || !u.Lists(last.Address) {
+	if last.Address == c.server.address || last.Started == c.server.started || c.lineage.succeeds(last.lineage()) {
 		return false
 	}
 	left := last.lineage().succeeds(c.lineage) || slices.ContainsFunc(primaries, func(p Appointment) bool { return p.Place == c.place() })
@@ -68,21 +69,48 @@ func (u *Upstream) outdated(c *Conn, answers []answer) bool {
 	})
 }
 
-// enter adds a new primary to its cluster's list, and to those of the clusters that the node has left for it.
+// enter adds a new primary to the lists of its cluster, and of those that the node has left for it or had met at its hosts.
 func (u *Upstream) enter(next Appointment) {
+	earlier, several := u.listed(next.System), len(u.target.Load().hosts) > 1
 	u.mu.Lock()
 	systems, follows := append([]string{next.System, u.lineage.system}, u.left...), u.appointed != nil
-	u.mu.Unlock()
+	for _, p := range earlier {
+		if u.primary == (identity{}) && p.Address != next.Address && p.Started != next.Started {
+			u.former = append(u.former, p.Place)
+		}
+	}
+	if u.mu.Unlock(); u.register == "" || follows {
+		return
+	}
+	if several {
+		systems = append(systems, slices.DeleteFunc(u.register.systems(), func(system string) bool { return len(u.listed(system)) == 0 })...)
+	}
+	slices.Sort(systems)
 	for _, system := range slices.Compact(systems) {
-		primaries := u.registered(system)
-		if u.register == "" || system == "" || follows || primaries == nil && len(u.target.Load().hosts) == 1 {
+		if system == "" {
 			continue
 		}
-		primaries = slices.DeleteFunc(primaries, func(p Appointment) bool { return p.Place == next.Place || p.Started == next.Started })
-		if err := u.register.write(system, append(primaries, next)); err != nil {
+		primaries := slices.DeleteFunc(u.registered(system), func(p Appointment) bool { return p.Place == next.Place || p.Started == next.Started })
+		if err := u.register.write(system, append(primaries, next), several); err != nil && several {
 			u.log.Warn("cannot note the primary on disk, so a restart of the node may lead to an old one; set XDG_STATE_HOME to a folder that it may write", "error", err)
 		}
 	}
+}
+
+// listed is registered for this upstream's hosts. Copies of a cluster share its list.
+func (u *Upstream) listed(system string) []Appointment {
+	return slices.DeleteFunc(u.registered(system), func(p Appointment) bool { return !u.Lists(p.Address) })
+}
+
+// systems returns the clusters that have a list.
+func (r register) systems() (all []string) {
+	entries, _ := os.ReadDir(string(r)) // it may not exist yet
+	for _, entry := range entries {
+		if name, is := strings.CutPrefix(entry.Name(), "primaries-"); is {
+			all = append(all, strings.TrimSuffix(name, ".json"))
+		}
+	}
+	return all
 }
 
 // create returns a new file that only this user may read.
@@ -93,12 +121,16 @@ func (r register) create() (*os.File, error) {
 	return os.CreateTemp(string(r), "")
 }
 
-func (r register) write(system string, primaries []Appointment) error {
+func (r register) write(system string, primaries []Appointment, durably bool) error {
+	sync := (*os.File).Sync
+	if !durably {
+		sync = func(*os.File) error { return nil }
+	}
 	file, err := r.create()
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(json.NewEncoder(file).Encode(primaries), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(json.NewEncoder(file).Encode(primaries), sync(file), file.Close()); err == nil {
 		err = os.Rename(file.Name(), r.path(system))
 	}
 	if err != nil {
@@ -108,5 +140,5 @@ func (r register) write(system string, primaries []Appointment) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return errors.Join(sync(folder), folder.Close())
 }

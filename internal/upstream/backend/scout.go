@@ -53,10 +53,14 @@ func (a answer) tells() bool { return a.conn != nil || errors.Is(a.err, ErrNotPr
 func (u *Upstream) Scout(ctx context.Context, moved func()) {
 	u.mu.Lock()
 	unseen, chosen, kept, generation, blind := u.unseen, u.history.began, u.history.kept, u.Generation(), u.blind.Load()
+	former := u.former
 	u.mu.Unlock()
 	missed := func(address string) bool { return blind || slices.Contains(unseen, address) }
+	rightful := func(c *Conn) bool {
+		return !slices.Contains(former, c.place()) && !c.resumed.lacks(kept) && promotedBefore(ctx, c, chosen)
+	}
 	u.visit(ctx, func(address string) bool { return generation > 0 && (missed(address) || u.isDead(address)) }, func(a answer) {
-		if a.conn != nil && missed(a.address) && u.succeeds(a.conn) && (blind || !a.conn.resumed.lacks(kept) && promotedBefore(ctx, a.conn, chosen)) {
+		if a.conn != nil && missed(a.address) && u.succeeds(a.conn) && (blind || rightful(a.conn)) {
 			u.lookBack(ctx)
 			if _, err := u.enrol(ctx, a.conn, a.index, generation); err == nil {
 				moved()
@@ -71,10 +75,11 @@ func (u *Upstream) Scout(ctx context.Context, moved func()) {
 	})
 }
 
-// checkpointSQL gives the timeline of the latest checkpoint, and its age in seconds.
-const checkpointSQL = alike + "SELECT timeline_id, date_part('epoch', now() - checkpoint_time)::numeric FROM pg_control_checkpoint()"
+// checkpointSQL gives the timeline of the latest checkpoint, its age in seconds, and whether a primary has stopped or started with it.
+const checkpointSQL = alike + `SELECT timeline_id, date_part('epoch', now() - checkpoint_time)::numeric,
+checkpoint_lsn = redo_lsn AND timeline_id = prev_timeline_id FROM pg_control_checkpoint()`
 
-// promotedBefore reports whether a checkpoint shows that c's server was a primary by then. Any other may be a drill or a restored copy.
+// promotedBefore reports whether a checkpoint shows that c's server was a primary by then, or before a crash. Any other may be a drill or a restored copy.
 func promotedBefore(ctx context.Context, c *Conn, then time.Time) bool {
 	ctx, cancel := context.WithTimeout(ctx, c.silence)
 	defer cancel()
@@ -84,7 +89,7 @@ func promotedBefore(ctx context.Context, c *Conn, then time.Time) bool {
 		return false
 	}
 	age, err := time.ParseDuration(rows[0][1] + "s")
-	return err == nil && age > since
+	return err == nil && age > since || rows[0][2] == "t" && !c.resumed.clean
 }
 
 // lookBack reads how far a primary that still answers has got, so that a successor which has all of that costs no client its session.

@@ -43,8 +43,10 @@ func (u *Upstream) renewSeal(ctx context.Context, c *Conn) error {
 		next.outcomes = append(next.outcomes, [...]string{"committed", "aborted"}[lot%2])
 	}
 	rows, err := c.Script(ctx, sql.String())
-	if _, withheld := wire.Refusal(err); withheld {
-		_, err = c.Script(ctx, "ROLLBACK")
+	if _, refused := wire.Refusal(err); refused {
+		if failure := c.within(ctx, func() error { _, err := c.script("ROLLBACK"); return err }); failure != nil || Withheld(err) {
+			err = failure
+		}
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()

@@ -327,7 +327,7 @@ func (s *search) failure(answers []answer) error {
 			failures = fmt.Errorf("%w; %s: %w", failures, a.address, a.err)
 		}
 	}
-	if refused != nil && (s.visits || s.primary == identity{} || failures == nil) {
+	if refused != nil && !errors.Is(failures, ErrNeedsPause) && (s.visits || s.primary == identity{} || failures == nil) {
 		return refused
 	}
 	return failures

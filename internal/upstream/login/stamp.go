@@ -44,10 +44,13 @@ type Rights struct {
 // Known reports whether the proxy has read all of it.
 func (r Rights) Known() bool { return r.database != "" && r.role != "" && r.memberships != "" }
 
-// Limited reports whether the role or the database is known to have a CONNECTION LIMIT, which is the last value of each.
-func (r Rights) Limited() bool {
-	limited := func(row string) bool { return row != "" && !strings.HasSuffix(row, ",-1)") }
-	return limited(r.database) || limited(r.role)
+// Limits returns the CONNECTION LIMIT of the role and of the database, which is the last value of each row. One that is not positive is none.
+func (r Rights) Limits() (role, database int) {
+	last := func(row string) int {
+		limit, _ := strconv.Atoi(strings.TrimSuffix(row[strings.LastIndexByte(row, ',')+1:], ")")) // the row is empty if unknown
+		return limit
+	}
+	return last(r.role), last(r.database)
 }
 
 // Groups has the OID that each name of a role's groups last stood for.

@@ -66,7 +66,8 @@ type group struct {
 	changing   time.Time  // since when its role may have had a change that is not committed, or zero
 	rechecking sync.Mutex // taken before the pool's
 
-	replacing bool // see replacePinned
+	passwordless bool // at the start of the latest pause; see mayHavePassword
+	replacing    bool // see replacePinned
 }
 
 // member is a connected client.

@@ -34,7 +34,8 @@ func (p monitored) WithOwn(ctx context.Context, fresh bool, check func(*backend.
 	if err != nil {
 		return p.unchecked(err)
 	}
-	if err = check(lease.Conn); err == nil {
+	insist := uncancelled(func(_ context.Context, conn *backend.Conn) error { return check(conn) })
+	if err = insist(ctx, lease.Conn); err == nil {
 		lease.Release()
 		return nil
 	}

@@ -86,6 +86,9 @@ func (p *Pool) Hold() {
 	if !p.paused {
 		p.paused, p.settled, p.resumed = true, false, make(chan struct{})
 		p.pausedAt = time.Now()
+		for _, g := range p.groups {
+			g.passwordless = len(g.slots) > 0 && g.standing.Has(password.Unset)
+		}
 	}
 }
 
@@ -162,7 +165,7 @@ func (p *Pool) outlastsPause(s *slot) bool {
 
 // mayHavePassword reports whether g has clients who got in for want of a password, and nobody has looked for one in this pause.
 func (p *Pool) mayHavePassword(g *group) bool {
-	return g.judged.Before(p.pausedAt) && g.standing.Has(password.Unset)
+	return g.passwordless && g.judged.Before(p.pausedAt)
 }
 
 // judgePasswordless looks, so that a pause keeps no backend which such clients do not need.
@@ -172,7 +175,7 @@ func (p *Pool) judgePasswordless(ctx context.Context) {
 	p.mu.Lock()
 	defer p.unlock()
 	for _, g := range slices.Collect(maps.Values(p.groups)) {
-		if p.mayHavePassword(g) && len(g.slots) > 0 && ctx.Err() == nil {
+		if p.mayHavePassword(g) && ctx.Err() == nil {
 			p.unlock()
 			_, _ = p.askJudge(ctx, g) // without an answer the backend stays
 			p.mu.Lock()

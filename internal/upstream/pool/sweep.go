@@ -109,9 +109,18 @@ func (p *Pool) spare(s *slot, now time.Time) bool {
 		return idle > unusedFor
 	case s.kind == backend.Internal:
 		return idle > unusedFor && !s.isLast() && !s.standsIn() && !s.keepsForMany()
-	case p.nodes() > 1 && s.group.rights.Limited(): // another node may need the place
+	case p.exceedsShare(s.group): // another node may need the place
 		return s.hasTwin()
 	default:
 		return idle > p.config.IdleTimeout && s.hasTwin()
 	}
+}
+
+// exceedsShare reports whether this node has more than an equal part of a CONNECTION LIMIT of g's.
+func (p *Pool) exceedsShare(g *group) bool {
+	exceeds := func(limit int, plea Plea) bool {
+		return p.nodes() > 1 && limit > 0 && p.nodes()*p.count(plea.counts) > limit
+	}
+	role, database := g.rights.Limits()
+	return exceeds(role, Plea{Role: g.key.user}) || exceeds(database, Plea{Database: g.key.database})
 }
