@@ -120,13 +120,19 @@ func (m *Monitor) Run(ctx context.Context) {
 // new login. If that would fire a trigger, it first tries one that cannot succeed.
 func (m *Monitor) check(ctx context.Context, due *time.Time) error {
 	fresh := m.node.Down() || m.node.Paused() && (!m.node.OwnLoginWrites() || !m.upstream.TakesLogins(ctx))
-	return m.node.WithOwn(ctx, fresh, func(conn *backend.Conn) error {
+	asked := false
+	ask := func(conn *backend.Conn) error {
+		asked = true
 		loaded, err := m.upstream.Check(ctx, conn)
 		if err == nil {
 			*due, err = m.node.Checked(conn, loaded, *due)
 		}
 		return err
-	})
+	}
+	if err := m.node.WithOwn(ctx, fresh, ask); err != nil || asked || !fresh || m.node.Down() {
+		return err
+	}
+	return m.node.WithOwn(ctx, false, ask) // the server is full
 }
 
 // look is a check without the node's chores.
