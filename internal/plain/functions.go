@@ -1,10 +1,6 @@
 package plain
 
-import (
-	"iter"
-
-	"github.com/pgcarpool/pgcarpool/internal/catalog"
-)
+import "iter"
 
 // FunctionName stands for all overloads.
 type FunctionName struct{ schema, name string }
@@ -20,16 +16,4 @@ func (v *Verdict) Functions() iter.Seq[FunctionName] {
 			}
 		}
 	}
-}
-
-// Overloads returns the definitions of the functions with this name that v rests on.
-func (v *Verdict) Overloads(name string) (all []*catalog.Function) {
-	for _, o := range v.objects {
-		for _, f := range o.functions {
-			if f.Name == name {
-				all = append(all, f.Function)
-			}
-		}
-	}
-	return all
 }

@@ -256,7 +256,6 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	}
 	s.account(summary, v)
 	s.noteVanishing(st, v)
-	s.noteCallees(st, v)
 	s.notePlans(summary, v)
 	if err := s.noteAdmitted(st); err != nil {
 		return err

@@ -61,7 +61,6 @@ func (o *offering) MayWrite() bool {
 	if !s.docked { // or a proof would hold up other clients
 		v = s.resolve(o.st, nil)
 	}
-	s.noteCallees(o.st, v)
 	return v != nil && (v.Level == plain.Plain || v.Unread) && v.Kinds.Has(plain.RunsCode) && v.Kinds.Has(plain.Writes)
 }
 

@@ -28,7 +28,7 @@ func (k *keptCopy) serves(st *prepared.Statement) bool {
 
 // mayKeep reports whether the current Bind, of a statement that has been admitted, may go to a kept copy.
 func (s *session) mayKeep(st *prepared.Statement) bool {
-	if st == nil || st.Callees != nil { // whose copy would find new columns whenever the backend drops its plans
+	if st == nil {
 		return false
 	}
 	l, verb := s.link, st.Summary.Only()

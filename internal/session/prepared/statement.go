@@ -7,7 +7,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -20,11 +19,10 @@ type Statement struct {
 	SQL      []byte
 	Declared []uint32
 	Reading
-	Source       []byte              // the whole PREPARE, if that made it
-	Offset       int                 // then, the characters before SQL in its Query, from whose start the server counts an error's position
-	SourceOffset int                 // and those before Source
-	Desc         *merge.Description  // what its Parse fixed; nil if that is not known
-	Callees      []*catalog.Function // if it selects all columns of a call: the functions of that name, as first proved
+	Source       []byte             // the whole PREPARE, if that made it
+	Offset       int                // then, the characters before SQL in its Query, from whose start the server counts an error's position
+	SourceOffset int                // and those before Source
+	Desc         *merge.Description // what its Parse fixed; nil if that is not known
 
 	Summary    *classify.Summary // valid if Classified
 	Claim      plain.Statement   // so is this

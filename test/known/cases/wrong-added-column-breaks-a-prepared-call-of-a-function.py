@@ -1,5 +1,11 @@
-"""A table gains a column. A prepared SELECT * FROM f(..), where f returns that table's row type, goes on with the columns that it had.
+"""A table gains a column. A prepared SELECT * FROM f(..), where f returns that table's row type, then fails with 0A000 each time. Directly it goes on.
 
+The server's statement does not depend on the table, so it keeps the columns that it was prepared with. The node parses it anew, on another backend
+or for merging, and finds more. node-postgres (named statements), lib/pq (db.Prepare) and psycopg in autocommit do not prepare again, so the
+application fails until it connects anew. Seen first by comparing the replies to such drivers' messages; psycopg 3 shows it here.
+The same follows ALTER TYPE .. ADD ATTRIBUTE for SELECT * FROM unnest($1::pair[]). A renamed enum or domain in a cast gives 42704 alike.
+
+Who meets it: plain use. ADD COLUMN is the migration that is run without a restart, and functions that return a table's rows are common.
 Control: the column is added to another table.
 """
 
