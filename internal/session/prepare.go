@@ -402,7 +402,7 @@ func (s *session) describeAsBefore(name []byte, st *prepared.Statement) error {
 		return err
 	}
 	s.out = wire.AppendParameterDescription(s.out, st.Desc.Params)
-	if len(fields) > 0 && (!l.bound || !s.isDated(st)) && !s.describesEarly(st) { // a dated one's settings must not come between a Bind and its Execute
+	if len(fields) > 0 && (!l.bound || !s.isDated(st)) { // a dated one's settings must not come between a Bind and its Execute
 		if err := s.provide(name, st); err != nil || s.skipping {
 			return err
 		}
@@ -410,19 +410,6 @@ func (s *session) describeAsBefore(name []byte, st *prepared.Statement) error {
 	}
 	s.out = wire.AppendRowDescription(s.out, fields, nil)
 	return nil
-}
-
-// describesEarly reports whether a Parse for a Describe could take its block's snapshot, and nothing has changed that it would show.
-func (s *session) describesEarly(st *prepared.Statement) bool {
-	l := s.link
-	_, ownPath := s.settings.Get(searchPath)
-	unseen := ownPath || len(l.reach.Schemas) > 0 || s.holds&(carry.Owner|carry.Temporary) != 0 || l.reach.Kinds.Has(makesTables)
-	if !s.inBlock() || l.runs && !l.ended || s.nextIs(wire.MsgBind) || unseen {
-		return false
-	}
-	now := []*plain.Verdict{s.resolve(st, nil)}
-	_, _ = s.refresh(s.aside(), plain.Now(), now) // without an answer, only its Bind shows a change
-	return now[0].Verified() > 0 && now[0] != closedCatalog && now[0].Proved() < st.At
 }
 
 func (s *session) mayReturnRows(st *prepared.Statement) bool {

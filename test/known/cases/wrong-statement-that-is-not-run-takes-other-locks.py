@@ -1,4 +1,4 @@
-"""A block describes one earlier statement, and parses an EXECUTE of another. Directly only the first locks its table, and through a node only the second.
+"""A block describes one earlier statement, and parses an EXECUTE of another. Directly only the first locks its table, and through a node both do.
 
 Control: both are also run.
 """
