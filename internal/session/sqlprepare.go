@@ -25,6 +25,9 @@ func (s *session) lendStatements(text *prepared.Statement, v *plain.Verdict, ear
 	if l.inText, l.renewals, l.listings, l.listed = nil, nil, nil, nil; s.refusesCreating(kindsOf(v)) {
 		return nil
 	}
+	if v.Level == plain.Owner {
+		s.closeStandIns()
+	}
 	if len(summary.Commands) == 0 && !s.seesStatements(v) {
 		return nil
 	}
@@ -296,10 +299,23 @@ func (s *session) leadUpToParse(st *prepared.Statement) error {
 	return nil
 }
 
+// nameOnlySQL parses in any transaction and takes no snapshot. It fails if a function executes it.
+const nameOnlySQL = `ROLLBACK TO "pgcarpool has not given this backend the prepared statement"`
+
+// closeStandIns keeps unproved code from executing one in place of its statement.
+func (s *session) closeStandIns() {
+	for name, st := range s.statements.Named {
+		if s.statements.Copy(st) == prepared.StandIn {
+			s.statements.SetCopy(st, prepared.Absent)
+			s.link.close(wire.KindStatement, name.Bytes(), op{hidden: true, undone: func() { s.statements.SetCopy(st, prepared.StandIn) }})
+		}
+	}
+}
+
 // lendName makes sure that the backend has a statement's name, where only the name matters.
 func (s *session) lendName(name []byte, st *prepared.Statement) {
 	if s.statements.Copy(st) == prepared.Absent {
-		s.parseAgain(name, st, nil, prepared.StandIn, nil)
+		s.parseAgain(name, st, []byte(nameOnlySQL), prepared.StandIn, nil)
 	}
 }
 

@@ -1,0 +1,12 @@
+# A function executed an empty stand-in
+
+Case: `loss-function-executes-an-empty-stand-in-for-a-prepared-insert`. Found by a model testing sessions.
+
+**How it showed.** A function's `EXECUTE` of a prepared insert succeeded, and stored nothing.
+
+**Cause.** Where only a statement's name matters, as for a second `PREPARE`, a `DEALLOCATE` or a failed transaction, the backend got an empty one. Unproved code is not always lent the real ones first.
+
+**Fix.** Stand-ins are closed ahead of any unproved code. One that the same query needs has a text that fails.
+
+**Still open.** `wrong-shared-unproved-function-misses-its-clients-prepared-statement`: such a call gets an error under `unproved-code=share`, or between two `LOCK`s of one query.
+Lending all under `share` would parse each of a client's statements for every transaction in a hardened database (judged on paper).
