@@ -393,7 +393,12 @@ func (s *session) noteRun(summary *classify.Summary) {
 	if summary != nil && summary.Has(classify.Commit) {
 		l.commit = commitsEarly
 	}
-	l.block = l.block.after(summary)
+	if l.block = l.block.after(summary); l.block == blockChained {
+		l.rechain = "ROLLBACK AND CHAIN"
+		if last := summary.Commands[len(summary.Commands)-1]; last.Bare && summary == s.query.Summary {
+			l.rechain = "ROLLBACK;" + string(s.query.SQL[last.End:])
+		}
+	}
 }
 
 // nextIs reports whether the client's next message is known to be of the given type.

@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"regexp"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -143,10 +144,22 @@ func (s *session) reopening() string {
 	}
 	modes, err := s.ask(modesSQL)
 	if err != nil { // a loss shows again at the next read
+		s.rechain(err)
 		return ""
 	}
 	words := [...]map[string]string{{"on": " READ ONLY", "off": " READ WRITE"}, {"on": " DEFERRABLE", "off": " NOT DEFERRABLE"}}
 	return "BEGIN ISOLATION LEVEL " + modes[0][0] + words[0][modes[1][0]] + words[1][modes[2][0]]
+}
+
+// rechain opens an empty block again after a query of the session's own has failed it, as by a cancel that was too late for the client's.
+func (s *session) rechain(cause error) {
+	l := s.link
+	for began := time.Now(); s.tx != wire.TxOpen && l.broken == nil; time.Sleep(time.Millisecond) {
+		if _, _ = s.ask(l.rechain); s.tx != wire.TxOpen && time.Since(began) > lastWords {
+			_ = l.lose(cause)
+		}
+	}
+	s.tx = wire.TxOpen
 }
 
 // failAtRest fails the transaction of a request that was refused at the gate. The client keeps its backend, and so its locks.

@@ -56,6 +56,7 @@ type transaction struct {
 	ownership ownership
 	presumed  presumed
 	survey    carry.Survey // for the text last admitted
+	rechain   string       // what opens such a block again, after a failure
 	reopening string       // the BEGIN of an empty block, if another backend could take its place
 
 	inFlight

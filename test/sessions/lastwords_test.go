@@ -195,3 +195,18 @@ func TestChainedBlockKeepsItsModesWithoutItsBackend(t *testing.T) {
 		expectValues(t, c, "SHOW transaction_isolation; SHOW transaction_read_only", "repeatable read", "on")
 	})
 }
+
+func TestChainedBlockOutlivesACancelOfTheQueryBehindIt(t *testing.T) {
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		const begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+		for _, chain := range []string{"COMMIT AND CHAIN", "ROLLBACK AND CHAIN", "SELECT 2; COMMIT; " + begin} {
+			c := s.proxied.Dial(t)
+			c.MustQuery(t, begin+"; TABLE keyless")
+			cancelled := replaceQuery(r, "^SHOW transaction_isolation; ", cancelledQuery)
+			if expectEnding(t, c.Query(chain), "", "T"); !cancelled() {
+				t.Fatal("nothing was cancelled")
+			}
+			expectValues(t, c, "SHOW transaction_read_only; SHOW transaction_isolation", "on", "repeatable read")
+		}
+	})
+}
