@@ -55,6 +55,9 @@ func (s *session) failOnBackend(n need) *wire.Error {
 	if n.first != nil && s.summaryOf(n.first).Count > 0 && !n.first.Summary.Recovers() {
 		return errAborted()
 	}
+	if e := s.lacksSavepoint(n); e != nil {
+		return e
+	}
 	if s.missed && (n.first == nil || !n.first.Summary.Recovers() || n.first.Summary.Commands[0].Verb != classify.Rollback) {
 		return errMissed()
 	}

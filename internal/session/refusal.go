@@ -83,8 +83,8 @@ func (s *session) executesLasting(c classify.Command) bool {
 func (s *session) atStake(e *wire.Error) stake {
 	if e.Code == wire.CodeCancelled && (s.refusal.stake == onlyNamed || s.cancelled.Load() && s.refusal.stake != counted) {
 		return min(s.refusal.stake, awaited)
-	} else if e.Code == errAborted().Code { // as on a server
-		return min(s.refusal.stake, assumed)
+	} else if e.Code == errAborted().Code && s.refusal.stake == counted || e.Code == codeNoSavepoint { // as on a server
+		return nothingAtStake
 	}
 	return s.refusal.stake
 }

@@ -44,3 +44,17 @@ func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 	s.appendResult(r, nil, nil, tag)
 	return true
 }
+
+const codeNoSavepoint = "3B001"
+
+// lacksSavepoint returns the server's error if a transaction that has failed without a backend is rolled back to one that it has not made.
+func (s *session) lacksSavepoint(n need) *wire.Error {
+	if n.first == nil || !n.runs {
+		return nil
+	}
+	match := savepointCommand.FindSubmatch(n.first.SQL)
+	if match == nil || slices.Contains(s.savepoints, "SAVEPOINT "+string(match[2])) {
+		return nil
+	}
+	return serverError("ERROR", codeNoSavepoint, "savepoint "+string(match[2])+" does not exist", "xact.c", "RollbackToSavepoint")
+}

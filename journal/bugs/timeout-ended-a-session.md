@@ -9,6 +9,8 @@ Case: `wrong-refused-savepoint-ends-its-session`. Found by a model that checked 
 **Fix.** Savepoints ahead of a transaction's first statement are deferred with its `BEGIN`, and are released or rolled back to without a backend.
 An `EXECUTE` is judged by its statement. A statement that psycopg has counted as prepared is kept after a timeout, as after a cancel.
 
+A model testing that found the rest (`wrong-timeout-ahead-of-a-pipelined-savepoint-still-ends-the-session`): a savepoint behind the failure counted as missed, though a server refuses it too. It and its `ROLLBACK TO` now get the server's errors.
+
 **Test.** `TestTimeoutOfAPreparedStatementEndsNoSession` and `TestDeferredSavepointsActAsTheServers` in test/sessions.
 
 **Still open.** `wrong-refused-setting-ends-its-session`: a `SET`, or a lock or unproved query with more behind it. A pinned client's savepoint is not deferred in a pause.
