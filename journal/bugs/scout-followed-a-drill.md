@@ -6,11 +6,12 @@ Case: `loss-node-leaves-a-working-primary-for-a-standby-promoted-in-a-drill`. Fo
 
 **Cause.** A host that had not answered counted as promoted earlier if it had merely been running earlier, or had been restarted since. An earlier fix had caused it.
 
-**Fix.** Its latest checkpoint must be on its own timeline and from before the node chose, and it must lack no commit that the node has seen.
+**Fix.** The node leaves a working primary only if no transaction has ended there since it chose it, and the other server is not behind.
 
-**Cost.** A new node that has taken an old primary stays there if it has seen commits, or the true one has had a checkpoint since. A restarted node [does not take it](../primary-on-disk.md).
+**Tried.** Dating the promotion by the latest checkpoint. A model testing restarts broke that both ways: `loss-node-stays-on-an-old-primary-if-the-true-one-returns-from-a-crash`, `loss-node-misses-a-promotion-whose-checkpoint-is-under-way`
+and `loss-node-leaves-a-working-primary-for-a-drill-that-has-got-ahead`. An old primary with new rows cannot be told from a true one beside a drill.
 
-**Test.** The case, in test/known/fixed.
+**Cost.** A node that has taken an unfenced old primary stays there once anything is written, even by autovacuum. A restarted node [does not take it](../primary-on-disk.md).
+A primary that has been wholly idle since the choice can still be left for a drill that had not answered, with no row lost.
 
-**The fix went too far at first.** A true primary that returned from a crash has a new checkpoint, and was never taken: `loss-node-stays-on-an-old-primary-if-the-true-one-returns-from-a-crash`, found by a model testing restarts.
-The checkpoint that ends a recovery on an unchanged timeline now counts too. So a promoted copy is taken if it has crashed out of the node's sight, and has got further than the primary.
+**Test.** The four cases, in test/known/fixed.

@@ -18,7 +18,7 @@ import (
 const meaningsSQL = `SELECT quote_ident(nspname), NOT EXISTS (SELECT FROM unnest(ARRAY[owner, nspowner]) grantee, ` + outsiderSQL + `), argument,
   EXISTS (SELECT FROM aclexplode(nspacl), ` + outsiderSQL + ` AND privilege_type = 'CREATE')
 FROM (SELECT %s) d (dba), pg_namespace n JOIN (
-  SELECT pronamespace, proowner, CASE WHEN pronargs = 1 AND provariadic = 0 THEN format_type(proargtypes[0], -1) END FROM pg_proc WHERE proname = $2
+  SELECT pronamespace, proowner, CASE WHEN pronargs BETWEEN 1 AND pronargdefaults + 1 AND provariadic = 0 THEN format_type(proargtypes[0], -1) END FROM pg_proc WHERE proname = $2
   UNION ALL SELECT relnamespace, relowner, NULL FROM pg_class WHERE relname = $2) objects (schema, owner, argument) ON n.oid = schema
 WHERE $1::name IN ('', nspname)`
 

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 	"sync"
-	"time"
 )
 
 // This file looks at the other hosts while the primary answers.
@@ -52,16 +50,15 @@ func (a answer) tells() bool { return a.conn != nil || errors.Is(a.err, ErrNotPr
 // or any if Check cannot see that the primary has been made read-only.
 func (u *Upstream) Scout(ctx context.Context, moved func()) {
 	u.mu.Lock()
-	unseen, chosen, kept, generation, blind := u.unseen, u.history.began, u.history.kept, u.Generation(), u.blind.Load()
-	former := u.former
+	unseen, generation, blind := u.unseen, u.Generation(), u.blind.Load()
 	u.mu.Unlock()
 	missed := func(address string) bool { return blind || slices.Contains(unseen, address) }
-	rightful := func(c *Conn) bool {
-		return !slices.Contains(former, c.place()) && !c.resumed.lacks(kept) && promotedBefore(ctx, c, chosen)
-	}
 	u.visit(ctx, func(address string) bool { return generation > 0 && (missed(address) || u.isDead(address)) }, func(a answer) {
-		if a.conn != nil && missed(a.address) && u.succeeds(a.conn) && (blind || rightful(a.conn)) {
+		successor := a.conn != nil && missed(a.address) && u.succeeds(a.conn)
+		if successor {
 			u.lookBack(ctx)
+		}
+		if successor && (blind || u.losesNothing(ctx, a.conn)) {
 			if _, err := u.enrol(ctx, a.conn, a.index, generation); err == nil {
 				moved()
 			}
@@ -75,21 +72,20 @@ func (u *Upstream) Scout(ctx context.Context, moved func()) {
 	})
 }
 
-// checkpointSQL gives the timeline of the latest checkpoint, its age in seconds, and whether a primary has stopped or started with it.
-const checkpointSQL = alike + `SELECT timeline_id, date_part('epoch', now() - checkpoint_time)::numeric,
-checkpoint_lsn = redo_lsn AND timeline_id = prev_timeline_id FROM pg_control_checkpoint()`
-
-// promotedBefore reports whether a checkpoint shows that c's server was a primary by then, or before a crash. Any other may be a drill or a restored copy.
-func promotedBefore(ctx context.Context, c *Conn, then time.Time) bool {
-	ctx, cancel := context.WithTimeout(ctx, c.silence)
+// losesNothing reports whether the node can leave a working primary for c's server, and abandon no commit. Positions on
+// two timelines do not compare, so that needs a primary on which nothing has ended since it was chosen.
+func (u *Upstream) losesNothing(ctx context.Context, c *Conn) bool {
+	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
 	defer cancel()
-	since := time.Since(then)
-	rows, _ := c.Script(ctx, checkpointSQL) // in doubt the node stays
-	if len(rows) != 1 || rows[0][0] != strconv.FormatUint(c.lineage.timeline, 10) {
+	rows, _ := c.Query(ctx, progressSQL) // in doubt the node stays
+	if len(rows) != 1 {
 		return false
 	}
-	age, err := time.ParseDuration(rows[0][1] + "s")
-	return err == nil && age > since || rows[0][2] == "t" && !c.resumed.clean
+	now, err := readPosition(rows[0])
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	h := &u.history
+	return err == nil && h.snapshot != "" && !h.worked && now.xid >= h.kept.xid && !slices.Contains(u.former, c.place())
 }
 
 // lookBack reads how far a primary that still answers has got, so that a successor which has all of that costs no client its session.

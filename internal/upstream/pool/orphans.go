@@ -57,7 +57,7 @@ func (p *Pool) watchOrphans(conn *backend.Conn) error {
 	defer cancel()
 	rows, err := conn.Query(ctx, transactionsSQL, strconv.FormatBool(!o.released.Load()), strconv.FormatBool(room))
 	young := asked.Sub(o.since) < orphanLife
-	if _, withheld := wire.Refusal(err); err != nil && !withheld {
+	if withheld := backend.Withheld(err); err != nil && !withheld {
 		return err
 	} else if withheld && young {
 		return nil

@@ -14,7 +14,7 @@ from rig import CONTROL, HOST, expect, main, until
 
 
 def case(site):
-    old = site.postgres()
+    old = site.postgres(autovacuum="off")
     old.sql("CREATE TABLE t (v int)")
     new = old.backup(standby=True).start()
     old.stop()
