@@ -4,9 +4,9 @@ Control: only the real drops.
 """
 
 import contextlib
-import time
+import functools
 
-from rig import CONTROL, expect, main, same
+from rig import CONTROL, expect, main, same, until
 
 DROPS = [
     ["CREATE TABLE b (id serial); INSERT INTO b DEFAULT VALUES; DROP TABLE b; SELECT lastval()"],
@@ -38,16 +38,16 @@ def case(site):
             *_, last = map(client.query, requests)
             return last.code or last.rows == own
 
-    def forgets_quickly(requests):
-        """After a second the value is still forgotten, as in wrong-lastval-is-forgotten-after-slow-ddl."""
-        began, answer = time.monotonic(), play(node, requests)
+    def keeps(requests):
+        """After a second the value is still forgotten, as in wrong-lastval-is-forgotten-after-slow-ddl. So this is repeated."""
+        answer = play(node, requests)
         expect(answer in (True, "55000"), f"{requests}: {answer}")
-        return answer == "55000" and time.monotonic() - began < 0.5
+        return answer is True
 
     for requests in DROPS:
         same(play(server, requests), play(node, requests), requests)
     for requests in [] if CONTROL else OTHERS:
-        expect(play(server, requests) is True and not all(forgets_quickly(requests) for _ in range(4)), f"55000 after {requests}")
+        expect(play(server, requests) is True and until(functools.partial(keeps, requests), 120), f"55000 after {requests}")
 
 
 main(case)
