@@ -34,4 +34,4 @@ Spacing what passes through by its table is the third attempt below. Nor do rows
 | Keep rows that agree in the rest of the key out of one flush (not built) | One device would get a row for each commit, and flushes that overlap would still meet |
 | Put such rows a whole grain apart, and hold the flush for the clock (not built) | Other flushes, other nodes and rows that pass through use the same milliseconds meanwhile. The node cannot choose the time of `clock_timestamp()`, nor read the grain of any expression |
 
-**Test.** `TestRowsThatCameApartGetNoEqualKeys`, `TestGrainOfATimedKey` and those in `merge/spacing_test.go`. The four cases count collisions, so they are not kept.
+**Test.** `TestRowsThatCameApartGetNoEqualKeys`, `TestGrainOfATimedKey` and those in `merge/spacing_test.go`. The case behind a lock stays open. The other three count collisions, and so could fail by chance; they are not kept.

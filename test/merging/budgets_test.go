@@ -149,7 +149,7 @@ func TestUnitsWithHugeResultsRunAlone(t *testing.T) {
 				t.Fatalf("got %d rows", len(rows))
 			}
 		}
-		if merged := s.metrics().Inserts("merged"); merged > 1 {
+		if merged := s.metrics().Inserts("merged"); merged != 1 {
 			t.Errorf("%d units merged, want only the first", merged)
 		}
 	})

@@ -3,7 +3,6 @@ package merging
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/test/harness"
@@ -52,12 +51,16 @@ func TestLoneRowsOfManyZonesDoNotPassThrough(t *testing.T) {
 		for n := range 10 {
 			clients = append(clients, s.proxied().With("TimeZone", fmt.Sprint("ABC", n)).Dial(t))
 		}
-		turns := slices.Repeat(clients, 70)
+		for _, client := range clients {
+			harness.Eventually(t, "a row to merge", func() bool { return s.proxy.Merges(t, func() { client.MustQuery(t, "INSERT INTO t VALUES (0)") }) })
+		}
+		s.admin("DELETE FROM t")
+		before, turns := s.metrics(), slices.Repeat(clients, 70)
 		for k, client := range turns {
 			client.MustQuery(t, fmt.Sprintf("INSERT INTO t VALUES (%d)", k))
 		}
-		if shapes := fmt.Sprint(s.console().Rows(t, "SHOW SHAPES")); strings.Contains(shapes, "been slow in their batches") {
-			t.Errorf("rows have passed through: %s", shapes)
+		if passed := s.metrics().Since(before).Inserts("passed"); passed > 0 {
+			t.Errorf("%d rows have passed through", passed)
 		}
 		if rows, distinct := s.count("SELECT count(*) FROM t"), s.count("SELECT count(DISTINCT k) FROM t"); rows != len(turns) || distinct != rows {
 			t.Errorf("%d rows were sent, and the table has %d with %d keys", len(turns), rows, distinct)

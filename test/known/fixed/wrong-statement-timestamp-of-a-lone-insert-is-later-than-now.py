@@ -6,7 +6,7 @@ Who meets it: plain use; mild.
 Control: the insert is not alone in its Query.
 """
 
-from rig import CONTROL, expect, main, until
+from rig import CONTROL, main, same
 
 INSERT = "INSERT INTO notes (n) SELECT generate_series(1, 1) RETURNING created = changed" + ("; RESET work_mem" if CONTROL else "")
 
@@ -14,8 +14,7 @@ INSERT = "INSERT INTO notes (n) SELECT generate_series(1, 1) RETURNING created =
 def case(site):
     server = site.postgres()
     server.sql("CREATE TABLE notes (n int, created timestamptz DEFAULT now(), changed timestamptz DEFAULT statement_timestamp())")
-    direct, node = server.sql(INSERT), site.proxy(server)
-    expect(until(lambda: node.sql(INSERT) == direct), "the times differ")  # a stalled node may not read the table in time for the first
+    same(server.sql(INSERT), site.proxy(server, "--study-wait", "25s").sql(INSERT), "created = changed")
 
 
 main(case)
