@@ -8,4 +8,4 @@ Case: `hang-cancel-does-not-end-a-wait-for-message-memory`. Found by a model tha
 
 **Fix.** A cancelled request takes its room from the share of clients that hold a backend. It is read, fails at once, and gives that back.
 
-**Not changed.** `statement_timeout` does not count that wait, as a server's does not count the arrival of a message.
+**Still open.** `hang-timeout-does-not-end-a-wait-for-message-memory`. Counting the wait would also time out rows that only wait for others' rows or for a pause (judged on paper).

@@ -2,6 +2,8 @@ package sessions
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -54,7 +56,9 @@ func TestEachEndingAtEachMessageIsTrue(t *testing.T) {
 		t.Run(title, func(t *testing.T) {
 			t.Parallel()
 			harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-				s := quietStage(t, pg, "--max-backends", "60", "--backend-wait", "3s", "--park-timeout", "3s", "--pause-timeout", "1s")
+				config := filepath.Join(t.TempDir(), "node.toml")
+				harness.Must(t, os.WriteFile(config, []byte(`backend-wait = "10m"`), 0o600))
+				s := quietStage(t, pg, "--max-backends", "60", "--config", config, "--park-timeout", "3s", "--pause-timeout", "1s")
 				s.behind.Exec(t, "CREATE PROCEDURE paid(v text) LANGUAGE plpgsql AS 'BEGIN INSERT INTO keyless VALUES (v); COMMIT; PERFORM pg_advisory_xact_lock_shared(7); END'")
 				watcher, console := s.behind.As("postgres", "").Dial(t), s.console(t)
 				watcher.MustQuery(t, "SELECT pg_advisory_lock(7)")
@@ -67,6 +71,8 @@ func TestEachEndingAtEachMessageIsTrue(t *testing.T) {
 					}
 				}
 				s.proxied.Dial(t).MustQuery(t, "BEGIN") // so that a drain lasts
+				harness.Must(t, os.WriteFile(config, []byte(`backend-wait = "3s"`), 0o600))
+				console.MustQuery(t, "RELOAD") // only now, since that also bounds a login
 				for i, c := range clients {
 					harness.Must(t, c.Send(sent[i]))
 				}
