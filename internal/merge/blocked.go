@@ -48,7 +48,7 @@ func (c *Client) handBack(await AwaitBackend) (retry bool) {
 		return false
 	}
 	if await(c.lane(), patience) {
-		c.wait = &wait{lane: c.lane(), timeout: c.request.LockTimeout, began: e.now()}
+		c.wait = &wait{lane: c.lane(), key: r.awaited(), timeout: c.request.LockTimeout, began: e.now()}
 		e.waits.begin(c.wait)
 		return false
 	}
@@ -124,7 +124,7 @@ func (f *flight) retryGroups() []batch.Group[*row] {
 		}
 		if locked[r.shape] {
 			if blocked = append(blocked, r); r.lockedAt != 0 { // as at its last try
-				r.obstacle = ownLock
+				r.obstacle = ownTable
 			}
 		}
 		return locked[r.shape]

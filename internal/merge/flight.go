@@ -257,6 +257,8 @@ func (f *flight) recover(next batch.Recovery[*row], result *flush.Result) {
 		switch r.obstacle = noneKnown; {
 		case r.blamed().shape.Shape == result.LockedOut:
 			r.obstacle = tableLock
+		case result.Named && result.Unbound:
+			r.obstacle = ownTable
 		case result.Named:
 			r.obstacle = ownLock
 		}

@@ -6,12 +6,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // A blocked row without a backend has no place in the server's queue, so only the node can end it at its lock_timeout. Its tries
 // alone do not show one long wait for a row's lock: that may have changed hands, and in the queue the row would have had its turn.
-// So another row of its table must have waited as long on a backend.
+// So another row with its keys must have waited as long on a backend.
 
 // obstacle is what a row's last try has waited for in vain, if it would have alone too.
 type obstacle uint8
@@ -19,7 +20,8 @@ type obstacle uint8
 const (
 	noneKnown obstacle = iota
 	tableLock          // which all rows of its shape need
-	ownLock            // which its own values ask for
+	ownTable           // a partition or other table that its values ask for
+	ownLock            // on a row
 )
 
 // lockPatience shortens a blocked row's wait for a backend to suit its lock_timeout. It returns zero once that has passed.
@@ -35,16 +37,29 @@ func (c *Client) lockPatience(patience, now time.Duration) time.Duration {
 		return min(patience, -late)
 	case r.obstacle == tableLock:
 		return 0
-	case !r.blamed().shape.table.isHot(now) && c.engine.waits.lasted(c.lane(), timeout, r.lockedAt, now): // some flush nearly always has a hot key
+	case !r.blamed().shape.table.isHot(now) && c.engine.waits.lasted(c.lane(), r.awaited(), timeout, r.lockedAt, now): // some flush nearly always has a hot key
 		return 0
 	default:
 		return min(patience, max(2*late, firstRetry))
 	}
 }
 
+// awaited returns what tells one row's lock from another's in a table, or zero.
+func (r *row) awaited() uint64 {
+	if r.obstacle != ownLock {
+		return 0
+	}
+	blamed := r.blamed()
+	if p := blamed.shape.Plan; p.Keyed() || p.Conflict == plan.DoUpdate {
+		return blamed.Key()
+	}
+	return cmp.Or(blamed.ParentKey(), blamed.Key())
+}
+
 // wait is a blocked row's time on a backend.
 type wait struct {
 	lane         pool.Table
+	key          uint64        // see awaited
 	timeout      time.Duration // its lock_timeout
 	began, ended time.Duration
 }
@@ -72,12 +87,12 @@ func (all *waits) end(w *wait, now time.Duration) {
 }
 
 // lasted reports whether a wait at a table has lasted for so long, and had not ended by the time since.
-func (all *waits) lasted(lane pool.Table, length, since, now time.Duration) bool {
+func (all *waits) lasted(lane pool.Table, key uint64, length, since, now time.Duration) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	return slices.ContainsFunc(all.list, func(w *wait) bool {
 		end := cmp.Or(w.ended, now)
-		return w.lane == lane && end > since && end >= w.began+length
+		return w.lane == lane && (w.key == key || key == 0) && end > since && end >= w.began+length
 	})
 }
 

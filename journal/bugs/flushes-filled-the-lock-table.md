@@ -6,11 +6,11 @@ Case: `wrong-flushes-over-many-partitions-fill-the-lock-table`. Found by a model
 
 **Cause.** A flush keeps a lock on each partition and index that its rows reach, and only advisory locks were counted.
 
-**Fix.** Where a table's partitions and indexes are over 512, each row counts as reaching a partition of its own. A node's flushes together keep to the bound that advisory locks have. A flush
+**Fix.** Where a table's partitions and indexes are over 512, each row counts as reaching a partition of its own. A node's flushes together keep to the bound that advisory locks have, or [half of a default lock table](burst-into-partitions-was-committed-in-crumbs.md). A flush
 takes half of what is left at most, and its other rows follow in the same flight.
 
 **Cost.** Such a table's batches are smaller, also when its rows in fact share a partition.
 
-**Left open.** Tables that are partitioned only by ranges of time are exempt, since their rows nearly always share one. A backfill over a thousand of those is not counted, nor is what functions and foreign keys lock.
+**Left open.** Tables that are partitioned only by ranges of time are exempt, since their rows nearly always share one. A backfill over a thousand of those is not counted, nor is what functions and foreign keys lock, nor indexes that only partitions have.
 
 **Test.** `TestFlushKeepsToItsPartOfTheLockTable`. The case takes 40 s, and is not kept.

@@ -1,14 +1,18 @@
 package merging
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/pgcarpool/pgcarpool/test/harness"
+)
 
 func TestFlushKeepsToItsPartOfTheLockTable(t *testing.T) {
 	const (
-		partitions, locksEach = 100, 8
+		partitions, locksEach = 230, 8
 		schema                = `CREATE TABLE t (k int, a int UNIQUE) PARTITION BY LIST (a);
 			DO $$ BEGIN
 				FOR i IN 1..6 LOOP CREATE INDEX ON t (k); END LOOP;
-				FOR i IN 1..120 LOOP EXECUTE format('CREATE TABLE t%s PARTITION OF t FOR VALUES IN (%1$s)', i); END LOOP;
+				FOR i IN 1..240 LOOP EXECUTE format('CREATE TABLE t%s PARTITION OF t FOR VALUES IN (%1$s)', i); END LOOP;
 			END $$`
 	)
 	eachStage(t, nil, func(t *testing.T, s *stage) {
@@ -17,8 +21,25 @@ func TestFlushKeepsToItsPartOfTheLockTable(t *testing.T) {
 		c.warm(row)
 		expectCodes(t, c.abreast(row), nil)
 		most := s.count("SELECT max(n) FROM (SELECT count(*) AS n FROM t GROUP BY xmin::text) AS commits")
-		if allowed := 8 * s.count("SHOW max_locks_per_transaction") / 2; most < 2 || most*locksEach > allowed {
+		if allowed := 50 * s.count("SHOW max_locks_per_transaction") / 2; most < 2 || most*locksEach > allowed {
 			t.Errorf("the largest commit had %d rows of %d locks each; want several, and at most %d locks", most, locksEach, allowed)
 		}
+	}, fewBackends...)
+}
+
+func TestRowsBeyondOneForEachPartitionCountNoLocks(t *testing.T) {
+	const schema = `CREATE TABLE t (k int, a int UNIQUE) PARTITION BY HASH (a);
+		DO $$ BEGIN
+			FOR i IN 1..15 LOOP CREATE INDEX ON t (k); END LOOP;
+			FOR i IN 0..31 LOOP EXECUTE format('CREATE TABLE t%s PARTITION OF t FOR VALUES WITH (MODULUS 32, REMAINDER %1$s)', i); END LOOP;
+		END $$`
+	eachStage(t, nil, func(t *testing.T, s *stage) {
+		s.admin(schema)
+		c, row := s.crowd(s.proxied(), 300), numbered("INSERT INTO t (a) VALUES ($1)")
+		c.warm(row)
+		harness.Eventually(t, "a commit of over 100 rows", func() bool {
+			expectCodes(t, c.abreast(row), nil)
+			return s.count("SELECT max(n) FROM (SELECT count(*) AS n FROM t GROUP BY xmin::text) AS commits") > 100
+		})
 	}, fewBackends...)
 }

@@ -214,9 +214,8 @@ func TestCrowdKeepsItsTimeouts(t *testing.T) {
 	eachNamed(t, map[string]wait{
 		"their table":         {sql: insert, hold: "LOCK t"},
 		"a new form's table":  {sql: insert, hold: "LOCK t", unstudied: true},
-		"their parents":       {sql: insert, hold: "SELECT FROM parent FOR UPDATE"},
+		"their parent":        {sql: "INSERT INTO t (id, k) VALUES ($1::int, 0)", hold: "SELECT FROM parent FOR UPDATE"},
 		"the parents' table":  {sql: insert, hold: "LOCK parent"},
-		"their rows":          {sql: update, hold: "SELECT FROM whole FOR UPDATE"},
 		"their partition":     {sql: update, hold: "LOCK part"},
 		"a partitioned table": {sql: update, hold: "LOCK whole"},
 	}, func(t *testing.T, w wait) {

@@ -20,22 +20,32 @@ const (
 	waryWait = time.Millisecond
 	// lookLasts is how long a look at the server's locks serves.
 	lookLasts = 200 * time.Millisecond
+	// restPerLock spaces the looks at a server with many, so that they take a small part of the time.
+	restPerLock = 50 * time.Microsecond
 )
 
 // Lookout has what a node's flushes have last seen of the server's locks. It is safe for concurrent use.
 type Lookout struct{ last atomic.Pointer[look] }
 
 type look struct {
-	at   time.Duration
-	held map[uint32]bool // the relations that lookStatement has returned
+	at    time.Duration
+	held  map[uint32]bool // the relations that lookStatement has returned
+	locks int             // of the whole server
+}
+
+// isDue reports whether it is time for the next look.
+func (l *look) isDue(now time.Duration) bool {
+	return l == nil || now >= l.at+max(lookLasts, time.Duration(l.locks)*restPerLock)
 }
 
 // lookStatement returns the relations that waiting sessions do more than read, in each database where one will soon look for a
 // deadlock, or may be late in that. If one is among $1, it shortens the transaction's waits. It returns none if the operator's
-// flush-lock-wait, $2, is so long that a look could come unforeseen in any case.
-var lookStatement = Statement{SQL: `WITH locks AS (
+// flush-lock-wait, $2, is so long that a look could come unforeseen in any case. A further row has the count of all locks.
+var lookStatement = Statement{SQL: `WITH listed AS (
+  SELECT pid, database, relation, locktype, waitstart, mode, granted FROM pg_catalog.pg_lock_status()
+), locks AS (
   SELECT pid, database, relation, CASE WHEN locktype OPERATOR(pg_catalog.<>) 'extend' THEN pg_catalog.clock_timestamp() OPERATOR(pg_catalog.-) waitstart END AS waited
-  FROM pg_catalog.pg_lock_status() WHERE mode OPERATOR(pg_catalog.<>) 'AccessShareLock' AND relation IS NOT NULL OR NOT granted
+  FROM listed WHERE mode OPERATOR(pg_catalog.<>) 'AccessShareLock' AND relation IS NOT NULL OR NOT granted
 ), held AS (
   SELECT pid, database, relation FROM locks WHERE pid OPERATOR(pg_catalog.=) ANY (SELECT pid FROM locks WHERE waited IS NOT NULL)
 ), due AS (
@@ -44,7 +54,8 @@ var lookStatement = Statement{SQL: `WITH locks AS (
     AND $2::pg_catalog.interval OPERATOR(pg_catalog.<) timeout
 )
 SELECT relation, CASE WHEN relation OPERATOR(pg_catalog.=) ANY ($1) THEN pg_catalog.set_config('lock_timeout', $3, true) END FROM held
-WHERE relation IS NOT NULL AND database OPERATOR(pg_catalog.=) ANY (SELECT database FROM held WHERE pid OPERATOR(pg_catalog.=) ANY (SELECT pid FROM due))`,
+WHERE relation IS NOT NULL AND database OPERATOR(pg_catalog.=) ANY (SELECT database FROM held WHERE pid OPERATOR(pg_catalog.=) ANY (SELECT pid FROM due))
+UNION ALL SELECT pg_catalog.count(*)::pg_catalog.oid, 'all' FROM listed`,
 	Params: []uint32{pgtype.OIDArrayOID, pgtype.TextOID, pgtype.TextOID},
 }
 
@@ -54,7 +65,7 @@ func (p *program) readyToWait() {
 	var wary, outdated bool
 	if p.mayCloseCircle() {
 		last := job.Lookout.last.Load()
-		outdated = last == nil || job.Now >= last.at+lookLasts
+		outdated = last.isDue(job.Now)
 		wary = last != nil && job.Now < last.at+2*lookLasts && slices.ContainsFunc(p.tables, last.warnsOf)
 	}
 	if job.InTurn || wary && job.SharedKeys { // it could not outwait another flush's key
@@ -93,7 +104,11 @@ func (p *program) look() {
 			if !ok {
 				return errMismatch
 			}
-			seen.held[uint32(oid)] = true
+			if string(p.values[1]) == "all" {
+				seen.locks = int(oid)
+			} else {
+				seen.held[uint32(oid)] = true
+			}
 			return nil
 		},
 		onTag: func(p *program, _ *step, _ []byte) {

@@ -75,7 +75,7 @@ func (p *program) rolledBack(f *failure) Result {
 			t.crowded.Store(0)
 		}
 	}
-	result := Result{Sent: len(p.rows), Err: f.err, NoTurn: f.step.role == forTurn, Wary: p.wary}
+	result := Result{Sent: len(p.rows), Err: f.err, NoTurn: f.step.role == forTurn, Wary: p.wary, Unbound: !f.bound}
 	result.End, result.Failure = batch.RolledBack, p.diagnose(f)
 	if result.Cause == batch.TableLocked {
 		result.LockedOut = p.lockedOut(&f.step)

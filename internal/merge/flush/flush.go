@@ -74,6 +74,8 @@ type Result struct {
 	NoTurn bool
 	// Wary says of one that has failed that it hardly waited, whatever its LockWait.
 	Wary bool
+	// Unbound says that it has failed before its statement ran, where it can wait only for a table.
+	Unbound bool
 }
 
 // TimedOut reports whether the server has rolled the flush back for lasting too long, as it does after a stall.

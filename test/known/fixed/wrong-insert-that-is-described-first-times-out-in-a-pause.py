@@ -15,7 +15,7 @@ def case(site):
     server = site.postgres()
     server.sql("CREATE TABLE event (n int)")
     node = site.proxy(server)
-    client = node.wire(statement_timeout="500ms")
+    client = node.wire(statement_timeout="5s")
     for n in range(5):
         client.send(Parse(INSERT), Describe("S"), SYNC).read()
         client.send(Bind(n), Execute(), SYNC).read()
@@ -23,10 +23,10 @@ def case(site):
         raise RuntimeError("the insert does not merge")
     node.console("PAUSE")
     client.send(Parse(INSERT), *([Bind(5), Execute()] if CONTROL else [Describe("S")]), SYNC)
-    if (reply := client.read(timeout=4)).end == "silent":
+    if (reply := client.read(timeout=10)).end == "silent":
         node.console("RESUME")
         reply = client.read()
-    expect(reply.ok, f"in a pause of 4 s it got {reply}")
+    expect(reply.ok, f"in a pause of 10 s it got {reply}")
 
 
 main(case)

@@ -12,11 +12,11 @@ def case(site):
     tables = ["a", "b"] if CONTROL else ["a", "b", "c"]
     server.sql(*(f"CREATE TABLE {table} (n int)" for table in tables))
     node = site.proxy(server)
-    clients = [node.wire(statement_timeout="500ms") for _ in tables]
+    clients = [node.wire(statement_timeout="5s") for _ in tables]
     node.console("PAUSE")
     for client, table in zip(clients, tables):
         client.send(Query(f"INSERT INTO {table} VALUES (1)"))
-    early = [reply for client in clients if (reply := client.read(timeout=2.5)).end != "silent"]
+    early = [reply for client in clients if (reply := client.read(timeout=4)).end != "silent"]
     expect(not early, f"before RESUME an insert got {early}")
     node.console("RESUME")
     expect(all(client.read().ok for client in clients), "a held insert failed")

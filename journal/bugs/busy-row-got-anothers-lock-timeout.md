@@ -1,0 +1,13 @@
+# A busy row got another row's lock timeout
+
+Case: `wrong-busy-row-gets-the-lock-timeout-of-another-row`. Found by a model testing the fixes of merging.
+
+**How it showed.** Each update of a row that nobody held for over 20 ms got 55P03, while others waited for another row.
+
+**Cause.** A fix of ours took any long wait at the table as the witness of this row's.
+
+**Fix.** For a row's lock the witness must have the same key, or the same parents.
+
+**Cost.** A crowd in which each waits for a row of its own has no witness, and outlives its timeout again: `wrong-crowd-behind-many-locked-rows-outlives-its-lock-timeout`. That case replaces two plays of `TestCrowdKeepsItsTimeouts`. We took a late row for the lesser harm.
+
+**Test.** The case.
