@@ -26,3 +26,4 @@ A model testing restarts found these. Each case is in test/known/fixed.
 | `loss-restarted-node-returns-to-an-old-primary-that-has-got-ahead` | The list counted only for the first search | It fills the node's memory of the hosts that it has left |
 | `loss-node-undoes-a-failback-when-the-abandoned-primary-returns` | The abandoned server counted as a successor that the node had missed | One that it has left does not |
 | `tool-failback-by-pause-is-shut-out-if-the-later-primary-refuses-logins` | Another host's refusal hid the need for a pause | That need goes first |
+| `hang-drills-own-node-makes-a-restarted-node-refuse-its-primary` | A drill's node wrote to the shared list | One that starts with a lone host which is new to the list leaves it alone |

@@ -12,3 +12,5 @@ then the node still uses the old primary, as libpq would: nothing that it can re
 **Cost.** None that was noticed.
 
 **Test.** The case, in test/known/fixed.
+
+The search for a missed successor was [later removed](scout-followed-a-drill.md).

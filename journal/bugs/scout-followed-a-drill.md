@@ -6,12 +6,16 @@ Case: `loss-node-leaves-a-working-primary-for-a-standby-promoted-in-a-drill`. Fo
 
 **Cause.** A host that had not answered counted as promoted earlier if it had merely been running earlier, or had been restarted since. An earlier fix had caused it.
 
-**Fix.** The node leaves a working primary only if no transaction has ended there since it chose it, and the other server is not behind.
+**Fix.** That earlier fix is undone: a node does not leave a primary that works. Its own bug is now mended by [a note on disk](../primary-on-disk.md).
 
-**Tried.** Dating the promotion by the latest checkpoint. A model testing restarts broke that both ways: `loss-node-stays-on-an-old-primary-if-the-true-one-returns-from-a-crash`, `loss-node-misses-a-promotion-whose-checkpoint-is-under-way`
-and `loss-node-leaves-a-working-primary-for-a-drill-that-has-got-ahead`. An old primary with new rows cannot be told from a true one beside a drill.
+**Tried.** Models testing restarts broke two narrower rules, each both ways.
 
-**Cost.** A node that has taken an unfenced old primary stays there once anything is written, even by autovacuum. A restarted node [does not take it](../primary-on-disk.md).
-A primary that has been wholly idle since the choice can still be left for a drill that had not answered, with no row lost.
+| Rule | It left a true primary | It stayed on an old one |
+|---|---|---|
+| The other's checkpoint is older than the node's choice | `loss-node-leaves-a-working-primary-for-a-drill-that-has-got-ahead` | After a crash of the true one, or during its first checkpoint |
+| Nothing has been written since that choice | `loss-node-leaves-a-quiet-primary-for-a-copy-restored-later`, `loss-restart-of-the-primary-lets-a-drill-take-confirmed-rows` | After one automatic `ANALYZE` |
 
-**Test.** The four cases, in test/known/fixed.
+**Cost.** A node that has taken an unfenced old primary stays there: `loss-node-stays-on-an-old-primary-if-the-true-one-returns-from-a-crash` and `loss-node-misses-a-promotion-whose-checkpoint-is-under-way` are open.
+Those need an operator who does not fence. The others lost rows of a primary that had never failed.
+
+**Test.** The case and the three in the table, in test/known/fixed.

@@ -11,3 +11,5 @@ Case: `loss-node-leaves-a-working-primary-for-a-stale-restored-copy`. Found by a
 **Cost.** None that was noticed.
 
 **Test.** The case, in test/known/fixed.
+
+The search for a missed successor was [later removed](scout-followed-a-drill.md).

@@ -50,7 +50,6 @@ type history struct {
 	checks            atomic.Uint64
 	latest, preceding milestone
 	snapshot          string // at the latest
-	worked            bool   // that has changed since the first
 	doubt             Moment // see TakeDoubt
 	unmeasured        bool   // that doubt is only for want of a position
 }
@@ -125,7 +124,7 @@ func (h *history) resume(c *Conn, synchronous bool) (rewound bool) {
 		h.doubt = min(cmp.Or(h.doubt, since), since)
 	}
 	h.of, h.began, h.alive, h.flushed, h.snapshot = next, time.Now(), time.Now(), 0, ""
-	h.worked, h.preceding, h.latest = false, milestone{}, milestone{c.resumed.lsn, h.nextMoment()}
+	h.preceding, h.latest = milestone{}, milestone{c.resumed.lsn, h.nextMoment()}
 	return rewound
 }
 
@@ -134,7 +133,6 @@ func (h *history) pass(m milestone, snapshot string) {
 	if snapshot == h.snapshot {
 		h.latest.before = m.before
 	} else {
-		h.worked = h.snapshot != ""
 		h.preceding, h.latest, h.snapshot = h.latest, m, snapshot
 	}
 }

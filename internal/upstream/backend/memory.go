@@ -8,7 +8,6 @@ type Memory struct {
 	Left     []string
 	Former   []Place
 	Rivals   Rivals
-	Unseen   []string
 	LSN, XID uint64
 	Alive    time.Time
 }
@@ -17,13 +16,13 @@ type Memory struct {
 func (u *Upstream) Memory() Memory {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return Memory{u.place(), u.left, u.former, u.rivals, u.unseen, u.history.kept.lsn, u.history.kept.xid, u.history.alive}
+	return Memory{u.place(), u.left, u.former, u.rivals, u.history.kept.lsn, u.history.kept.xid, u.history.alive}
 }
 
 // Recall must come before the first dial. If the primary was working, that dial looks for no better one.
 func (u *Upstream) Recall(m Memory, working bool) {
 	u.primary, u.lineage, u.inherited = identity{address: m.Address}, m.lineage(), working
-	u.left, u.former, u.rivals, u.unseen = m.Left, m.Former, m.Rivals, m.Unseen
+	u.left, u.former, u.rivals = m.Left, m.Former, m.Rivals
 	u.history.kept, u.history.alive = position{m.LSN, m.XID}, m.Alive
 	u.prefer(m.Address)
 }

@@ -79,7 +79,9 @@ func (u *Upstream) enter(next Appointment) {
 			u.former = append(u.former, p.Place)
 		}
 	}
-	if u.mu.Unlock(); u.register == "" || follows {
+	// A node that starts with one host that is new to the list may be a drill's, beside others that share the folder.
+	aside := !several && u.primary == (identity{}) && len(earlier) == 0
+	if u.mu.Unlock(); u.register == "" || follows || aside && len(u.registered(next.System)) > 0 {
 		return
 	}
 	if several {

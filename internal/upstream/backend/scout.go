@@ -46,46 +46,17 @@ func (u *Upstream) isDead(address string) bool {
 // tells reports whether a shows what its host is.
 func (a answer) tells() bool { return a.conn != nil || errors.Is(a.err, ErrNotPrimary) }
 
-// Scout moves to a successor that the node may have missed: one that has not answered since the primary was chosen,
-// or any if Check cannot see that the primary has been made read-only.
+// Scout moves to a successor if Check cannot see that the primary has been made read-only. It also finds out whether dead hosts are back.
 func (u *Upstream) Scout(ctx context.Context, moved func()) {
-	u.mu.Lock()
-	unseen, generation, blind := u.unseen, u.Generation(), u.blind.Load()
-	u.mu.Unlock()
-	missed := func(address string) bool { return blind || slices.Contains(unseen, address) }
-	u.visit(ctx, func(address string) bool { return generation > 0 && (missed(address) || u.isDead(address)) }, func(a answer) {
-		successor := a.conn != nil && missed(a.address) && u.succeeds(a.conn)
-		if successor {
+	generation, blind := u.Generation(), u.blind.Load()
+	u.visit(ctx, func(address string) bool { return generation > 0 && (blind || u.isDead(address)) }, func(a answer) {
+		if blind && a.conn != nil && u.succeeds(a.conn) {
 			u.lookBack(ctx)
-		}
-		if successor && (blind || u.losesNothing(ctx, a.conn)) {
 			if _, err := u.enrol(ctx, a.conn, a.index, generation); err == nil {
 				moved()
 			}
-		} else if a.tells() {
-			u.mu.Lock()
-			defer u.mu.Unlock()
-			if u.Generation() == generation {
-				u.unseen = slices.DeleteFunc(slices.Clone(u.unseen), func(address string) bool { return address == a.address })
-			}
 		}
 	})
-}
-
-// losesNothing reports whether the node can leave a working primary for c's server, and abandon no commit. Positions on
-// two timelines do not compare, so that needs a primary on which nothing has ended since it was chosen.
-func (u *Upstream) losesNothing(ctx context.Context, c *Conn) bool {
-	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
-	defer cancel()
-	rows, _ := c.Query(ctx, progressSQL) // in doubt the node stays
-	if len(rows) != 1 {
-		return false
-	}
-	now, err := readPosition(rows[0])
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	h := &u.history
-	return err == nil && h.snapshot != "" && !h.worked && now.xid >= h.kept.xid && !slices.Contains(u.former, c.place())
 }
 
 // lookBack reads how far a primary that still answers has got, so that a successor which has all of that costs no client its session.

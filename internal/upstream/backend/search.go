@@ -92,8 +92,8 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 	if err != nil || s.visits {
 		return best.conn, err
 	}
-	if !s.settledBy(best) && !u.config.Standby {
-		u.noteSearch(ctx, &s, answers)
+	if !s.settledBy(best) && !u.config.Standby && slices.ContainsFunc(answers, func(a answer) bool { return s.atPrimary(a) && a.conn == nil && a.tells() }) {
+		u.lookBack(ctx)
 	}
 	return u.enrol(ctx, best.conn, best.index, generation)
 }
@@ -113,23 +113,6 @@ func (u *Upstream) refusesAll(ctx context.Context, address string, err error) bo
 		c.Quit()
 	}
 	return wire.HasCode(err, r.Err.Code) || ctx.Err() != nil // as when the node has moved meanwhile
-}
-
-// noteSearch takes the answers from which a new primary has been chosen.
-func (u *Upstream) noteSearch(ctx context.Context, s *search, answers []answer) {
-	var unseen []string
-	for _, a := range answers {
-		if !a.tells() {
-			unseen = append(unseen, a.address)
-		} else if s.atPrimary(a) && a.conn == nil {
-			u.lookBack(ctx)
-		}
-	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if !s.follows {
-		u.unseen = unseen
-	}
 }
 
 // search is what the node knew when a dial began.

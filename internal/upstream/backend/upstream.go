@@ -73,7 +73,6 @@ type Upstream struct {
 	left      []string     // the clusters of earlier primaries; only appended to
 	former    []Place      // earlier primaries at other addresses; likewise
 	rivals    Rivals       // see NoteRivals
-	unseen    []string     // the addresses that have not answered since the primary was chosen
 	inherited bool         // the primary is that of a working predecessor, and has yet to be met
 	appointed *Appointment // the only server to use; nil if this process chooses
 	replayed  string       // where its last recovery ended

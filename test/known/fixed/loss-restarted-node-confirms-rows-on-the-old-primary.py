@@ -10,7 +10,7 @@ from rig import CONTROL, HOST, Refused, expect, main, until
 
 
 def case(site):
-    old = site.postgres(autovacuum="off")
+    old = site.postgres()
     old.sql("CREATE TABLE payment (id int)")
     new = old.backup(standby=True).start()
     node = site.proxy(f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable")
@@ -23,7 +23,7 @@ def case(site):
     if not CONTROL:
         node.process.kill()
         node.process.wait()
-        node.wait, node.env["XDG_STATE_HOME"] = False, f"{site.dir}/empty"
+        node.wait = False
         node.start()
         until(node.ready, 5)
     new.start()
