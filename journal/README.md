@@ -127,6 +127,7 @@ Those of open bugs are in [test/known/cases](../test/known/cases). One that is n
 - [probing-wider-merging](probing-wider-merging.md): probing the wider merging.
 - [soak](soak.md): the soak, and a roll from 0.2.0.
 - [units-under-faults](units-under-faults.md): units, folded counters and slower pools, under faults.
+- [primary-on-disk](primary-on-disk.md): what a node knows of the primary when it starts.
 - [cost-of-the-fixes](cost-of-the-fixes.md): what the fixes after 0.3.0 cost in speed.
 - [tests-changed-by-the-fixes](tests-changed-by-the-fixes.md): a second reader's verdicts on the tests that those changed.
 - [leads](leads.md): suspected bugs, and what became of each.

@@ -17,4 +17,19 @@ The release (f9b920d) and 7e313969 ran in turn, three times each, on an otherwis
 In both builds 98.8% of the main job's inserts merged. The changes of its rate, the simple select and TPC-B are within the release's own spread.
 
 The fixes were not timed one by one here. By reading, flushes are smaller because the load's four time zones no longer share one, and the prepared select pays for a Parse at each change of client.
+
+## After the later fixes
+
+The same comparison, with 0e633065. The second run of that had a busy host: its processors waited 37 s, and 2 to 10 in the others. Every audit was clean, and 98.8% merged in each.
+
+| Load, in thousands a second | 0.3.0 | With the fixes | Medians |
+|---|---|---|---|
+| Main job, saturated | 195, 217, 194 | 189, 170, 181 | -7% |
+| Its p99, in ms | 34, 30, 35 | 40, 42, 42 | +24% |
+| Workers, seed 615 | 8.3, 9.0, 8.2 | 7.9, 6.5, 7.8 | -7% |
+| Prepared select | 40, 44, 46 | 31, 29, 34 | -28% |
+| Simple select | 43, 41, 45 | 35, 37, 44 | -13% |
+| TPC-B | 6.0, 6.0, 6.3 | 5.9, 5.7, 6.5 | -2% |
+| PL/pgSQL call | 11.9, 11.6, 11.6 | 10.7, 10.2, 11.9 | -8% |
+
 The costs in availability are in the [changelog](../CHANGELOG.md#costs), and in each bug's file.

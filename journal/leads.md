@@ -21,12 +21,15 @@ Models that had not written the code tested 0.3.0, and then each group of fixes.
 ## Not yet followed
 
 - `pg_restore -c -j8` of 300 tables took 76 s through a node and 3 s directly, on a busy machine.
-- Slonik's pool hung after a reset, and ts-postgres in drains. postgrejs reported 57P01 for five stored rows. None was compared with a direct connection.
+- ts-postgres hung in drains, and was not compared with a direct connection. Slonik and postgrejs hang directly too.
 - A UTF8 client was told `search_path` in Shift JIS.
 - A session loses its empty temporary schema.
 - With a full lock table, an insert that passed through got 08007. Under `exit_on_error`, a session outlived its error.
 - Inserts missed a domain's function losing `STRICT`.
 - A `NOLOGIN` of five seconds just after a restart ends open transactions. A role with 10,000 memberships logs in eight times slower.
-- A role's `CONNECTION LIMIT` that one node has filled shuts out another. A console's remembered login is not handed on by an upgrade.
-- In campaigns after the fixes: a call waited 30 s across several pauses and an upgrade; `SELECT 2; LISTEN` got 08007, and a login 57P03, under cancels alone; three sessions ended with "has not run" outside any fault.
-- Not tried: Npgsql, Flyway, Liquibase, LDAP, TimescaleDB, Citus, and migrations under units.
+- Without a password look-up, logins met a `CONNECTION LIMIT` of three for each node. A refusing login trigger's notices are lost.
+- In campaigns with 12 backends or many upgrades, on overloaded cores, some requests waited 30 s. Under constant migrations and three zones, one load ran at half of 0.3.0's rate.
+- Campaigns report sessions that end with "has not run" outside any fault. In three of three that were traced, the request before had spanned a fault, which ends a direct session too.
+- Hot upserts beside a blocked crowd got 57014 in three runs of five, and in none of four before flushes watched for deadlock checks. DDL during a backlog of rounded times gave 53000 twice.
+- A Query that sets the isolation level in a block and then reads `pg_prepared_statements` gets 25001. `from_sql` is false for a prepared `lastval()`. A user's own `pg_backend_pid()` is ignored. Notices can come on the other side of a RowDescription.
+- Not tried: Npgsql, Flyway, Liquibase, LDAP, TimescaleDB and Citus.

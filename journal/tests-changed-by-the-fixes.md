@@ -91,4 +91,33 @@ Two more tests changed after this reading:
 A further reader found the first as strict, and the second slightly looser, since its serial passes lose their mixed zones too.
 
 `TestEachLossIsJudged` failed once in 25 runs beside its package's other tests, and never in 200 alone. The pool had closed the backend before the test could terminate it, probably for another test's change of a role.
-It now has its own server. A first guess, that it had leased a dying backend again, was wrong. Nobody else has read that change.
+It now has its own server. A first guess, that it had leased a dying backend again, was wrong.
+
+## Changed after 30c8bcd7
+
+Another reader, who wrote none of these, read them up to e2f2d508, and ran some cases on 18.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `hang-cancel-does-not-end-a-wait-for-message-memory` | Sends only the cancel, and counts as fixed | **Weaker.** The old case described `statement_timeout` too. That still does not end the wait (1 s, no answer in 8 s), and no open case shows it |
+| `wrong-statement-timestamp-of-a-lone-insert-*` | Repeats its insert for up to 15 s | **Weaker.** A node that is always wrong for a table's first insert passes. The old case passed one run |
+| Four open cases of keys with a rounded time | Replaced by `TestRowsThatCameApartGetNoEqualKeys` | It allows no loss, but is **narrower**: at most 4 rows in a pause, for 150 or 200 behind a lock or slow commits. Two old cases were run, and pass. Behind a lock, four runs lost 13 of 600 rows, and 1 directly |
+| `limit-unproved-select-refused-*` | Removed | Half demanded a bug. **Lost:** the other half, a proved read that times out in an outage with an insert behind it. A new test has a like timeout in a pause |
+| Other `limit-*` cases: savepoint, revoked setting, literals, enum label, lifted fence, RSA-PSS, `variable_conflict` | Replaced, opened, or accept the direct answer | They demanded a difference. Each is fixed or has an open case. The hint "Connect again" is no longer checked |
+| Open cases of a crowd's `lock_timeout`, the lock table, a branch's plan and reads at a low level; the `pgbench` case | Replaced by smaller tests of the cause | Sound. The crowd's test has no deadline but the harness's, and "the lock goes, and late rows are stored" has an open case |
+| Open cases of domains, deadlocks, `currval`, `lastval` and an old primary | Narrowed to what still fails | Sound. The mended parts have tests |
+| `wrong-currval-is-forgotten-after-many-*`, `wrong-standby-upstream-stores-*`, `hang-node-refuses-a-failback-*` | Draws 20 at a time; writes until the promotion ends; waits 60 s for 15 | The same demands. The first passes in its old form too |
+| `loss-restarted-node-confirms-rows-*` | Empty state folder, no autovacuum | Sound, since it keeps the old path. A new case has the kept folder |
+| `TestDialsBackOff` | No dial within a pause, for a count | The old test was wrong. The new one demands 50 ms, as designed; a unit test has the pauses' growth |
+| Six failover tests | Run in three ways | Stricter: one way is the old test. The asynchronous way accepts any ended client, so it proves little alone |
+| `TestSteadyLogins*`, `TestClientThatCanGetNoBackend*`, `TestLossAheadOfAnUnnamedParse*`, `TestLoneRowsOfManyZones*` | Follow a changed design | As strict. The last looks only for a deleted rule's words, so rows that pass through for another reason go unseen |
+| `TestRepeatedProbesDoNotGrowWithTheSequences` | All values must stay | It demanded a bug. Only a narrowed probe is now bounded |
+| `TestPagingByTimeMissesNoRow`, `TestGeneratedMixtures`, `TestRollingRestart*`, `TestPassingChange*`, two scripts, and the cases of a cancelled savepoint, a replaced type, `pg_hba.conf`, a large statement and two sections | Tighter limits, or more inputs | Stricter. Mixtures with a test of the time lose their other settings in the concurrent pass, where that test races directly too |
+| `carpoolbench`'s tests, `TestEachLossIsJudged` | Take turns, or get a server; a ratio may be a dash | They depended on speed or on neighbours. **Slightly weaker:** a comparison that stores nothing passes. A unit test has the arithmetic |
+| `TestBudgetShrinksWhileTheServerIsFull` (older) | Accepts 53300 under load | The old test was wrong: a full server says so directly too. **Still weaker:** a node that always refuses such a login passes |
+| `TestKeysMadeOfTheTimeDoNotCollide` (older) | Repeats a round | Sound. A loss in a round with any merged row fails at once |
+| `TestStalledDatabase` (older) | Excuses bad rows of the first second | **Slightly weaker**, but fair: the relay cannot see a row that a flush has set aside. Its wait still counts from the stall's end |
+| `test/access` (older) | No autovacuum | Right for tests of locks and asynchronous promotion. **Wider than needed:** it is the default for the whole package, synchronous failovers included |
+
+Afterwards the wait for memory and the rows behind a table's lock got open cases. The lone insert is tried once, the proved read in an outage is back, and the test of zones counts the rows that pass.
+Two cases of pauses got timeouts of 5 s for 0.5, as the reader advised, and still fail without their fix. No second reader has seen those changes. The other weaknesses remain.
