@@ -3,8 +3,18 @@ package merging
 import (
 	"testing"
 
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
+
+// eachUsualServer runs a test on servers whose lock table has the default size.
+func eachUsualServer(t *testing.T, test func(*testing.T, *stage)) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"max_connections": "100", "max_locks_per_transaction": "64", "fsync": "off"}})
+		test(t, newStage(t, pg, nil, fewBackends...))
+	})
+}
 
 func TestFlushKeepsToItsPartOfTheLockTable(t *testing.T) {
 	const (
@@ -15,7 +25,7 @@ func TestFlushKeepsToItsPartOfTheLockTable(t *testing.T) {
 				FOR i IN 1..240 LOOP EXECUTE format('CREATE TABLE t%s PARTITION OF t FOR VALUES IN (%1$s)', i); END LOOP;
 			END $$`
 	)
-	eachStage(t, nil, func(t *testing.T, s *stage) {
+	eachUsualServer(t, func(t *testing.T, s *stage) {
 		s.admin(schema)
 		c, row := s.crowd(s.proxied(), partitions), numbered("INSERT INTO t (a) VALUES ($1)")
 		c.warm(row)
@@ -24,7 +34,7 @@ func TestFlushKeepsToItsPartOfTheLockTable(t *testing.T) {
 		if allowed := 50 * s.count("SHOW max_locks_per_transaction") / 2; most < 2 || most*locksEach > allowed {
 			t.Errorf("the largest commit had %d rows of %d locks each; want several, and at most %d locks", most, locksEach, allowed)
 		}
-	}, fewBackends...)
+	})
 }
 
 func TestRowsBeyondOneForEachPartitionCountNoLocks(t *testing.T) {
@@ -33,7 +43,7 @@ func TestRowsBeyondOneForEachPartitionCountNoLocks(t *testing.T) {
 			FOR i IN 1..15 LOOP CREATE INDEX ON t (k); END LOOP;
 			FOR i IN 0..31 LOOP EXECUTE format('CREATE TABLE t%s PARTITION OF t FOR VALUES WITH (MODULUS 32, REMAINDER %1$s)', i); END LOOP;
 		END $$`
-	eachStage(t, nil, func(t *testing.T, s *stage) {
+	eachUsualServer(t, func(t *testing.T, s *stage) {
 		s.admin(schema)
 		c, row := s.crowd(s.proxied(), 300), numbered("INSERT INTO t (a) VALUES ($1)")
 		c.warm(row)
@@ -41,5 +51,5 @@ func TestRowsBeyondOneForEachPartitionCountNoLocks(t *testing.T) {
 			expectCodes(t, c.abreast(row), nil)
 			return s.count("SELECT max(n) FROM (SELECT count(*) AS n FROM t GROUP BY xmin::text) AS commits") > 100
 		})
-	}, fewBackends...)
+	})
 }

@@ -105,7 +105,7 @@ func (p *program) look() {
 				return errMismatch
 			}
 			if string(p.values[1]) == "all" {
-				seen.locks = int(oid)
+				seen.locks = oid
 			} else {
 				seen.held[uint32(oid)] = true
 			}
