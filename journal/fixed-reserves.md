@@ -35,3 +35,5 @@ opened a fifth backend of four. And with more logins than backends, some login a
 went to such a login. Flushes kept only their reserve, which we take to be why inserts waited for 30 s in one run. A lent place is now expected back for a second.
 
 Pins may still fill a `CONNECTION LIMIT` of the server's. Direct connections do that too.
+
+Later, [each connected login was promised a place](bugs/blocked-roles-shut-out-another.md) on top of these.

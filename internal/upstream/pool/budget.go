@@ -5,6 +5,7 @@ package pool
 // A lease may last as long as a lock does, and cannot be taken back. So some places are always kept from those that
 // want more, whether or not anybody has lately asked for them: for look-ups, for flushes, for the barrier, for work
 // that ends others' waits, and for a login or a database that has no backend. They depend on the size alone.
+// Beyond those, each login that has clients is promised a place.
 type budget struct {
 	size      int
 	rescues   bool // all clients may come to wait for a prepared transaction, or for a standby that connects through the node
@@ -15,6 +16,8 @@ type budget struct {
 	pinned   int
 	lent     int // clients' leases that were given a kept place
 	due      int // those of them that are young, and so will soon give it back themselves
+	logins   int // that have a client without a pin, or are served
+	served   int // logins with a statement's lease that is neither pinned nor known to wait
 }
 
 // need is how badly a queue needs a lease.
@@ -22,7 +25,6 @@ type need uint8
 
 const (
 	another         need = iota // it has one
-	onlyPrepares                // like the next, but many such wait for a migration, so two places stay for others
 	firstOfUse                  // its login has leases for other uses
 	firstOfLogin                // only other roles of its database have any
 	firstOfDatabase             // none has
@@ -121,14 +123,18 @@ func (b *budget) room(n need) int {
 		kept = 0
 	case firstOfLogin:
 		kept = min(1, max(0, kept-1))
-	case firstOfUse:
-		kept = min(kept, max(1, kept/2))
-	case onlyPrepares:
+	case firstOfUse: // one stays for another role, and one for another database
 		kept = min(kept, max(2, kept/2))
 	case another:
 	}
 	// While those are out, a place that another lease frees is anybody's. Or logins that are always new would get every one.
 	return b.free() - min(b.forRescue()+kept, max(0, b.forRescue()+b.spare()-b.due))
+}
+
+// promised returns how many places await the first statements of connected logins. With those that such statements have, they
+// are at most half of what pins leave.
+func (b *budget) promised() int {
+	return max(0, min(b.logins, (b.forClients()-b.held())/2)-b.served)
 }
 
 // limit returns how many leases of a class one queue can hold at once.
@@ -156,6 +162,7 @@ func (b *budget) mostBlocked() int { return max(1, b.size/2) }
 func (b *budget) admits(c Class, n need) bool {
 	within := n != another || b.leased[c] < b.limit(c)
 	owed := max(0, b.forPlain()-max(0, b.leased[Session]-b.pinned))
+	promised := b.promised() * one(c == Waiter || c != Flush && n < firstOfLogin)
 	switch c {
 	case Lookup:
 		return b.leased[c] == 0 || b.leased[c] < b.limit(c) && b.free() > 0
@@ -164,16 +171,16 @@ func (b *budget) admits(c Class, n need) bool {
 	case Listen: // the sessions that hold all the rest may be waiting for this very listener
 		return b.room(firstOfDatabase)+max(0, b.forFlushes()-one(b.spare() > 0)-b.leased[Flush]) > 0
 	case Waiter: // it will only wait, so it gets no spare place
-		return within && b.leased[c] < b.mostBlocked() && b.room(another) > owed*one(b.leased[c] > 0)
+		return within && b.leased[c] < b.mostBlocked() && b.room(another) > max(promised, owed*one(b.leased[c] > 0))
 	case Flush:
 		if b.leased[c]+b.leased[Barrier]*(1-b.forBarrier()) < b.forFlushes() {
 			return true
 		}
 		fallthrough
 	case Replay:
-		return within && b.room(n) > min(owed, 1)*one(b.leased[c] > 0)
+		return within && b.room(n) > max(promised, min(owed, 1)*one(b.leased[c] > 0))
 	}
-	return b.room(n) > 0
+	return b.room(n) > promised
 }
 
 // mayEvict reports whether a class may replace one more backend. A login costs

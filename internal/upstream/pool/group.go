@@ -32,6 +32,8 @@ type group struct {
 	startups map[backend.Startup]int   // the same
 	active   time.Time                 // when it last had a client or a request
 
+	counted, served bool // in the budget; see recount
+
 	leaving   int // members that have been evicted
 	heldSince time.Time
 
@@ -122,6 +124,7 @@ func (p *Pool) Join(login backend.Login, told *Told, evict func()) (leave func()
 	m := &member{defaults: login.Defaults, told: told, evict: evict}
 	m.Secret, m.ReadOnly = login.Secret, login.Defaults != nil && login.Defaults.ReadOnly()
 	place := g.members.PushBack(m)
+	p.recount(g)
 	g.clients[login.Defaults]++
 	g.startups[login.Startup]++
 	if m.Client = g.standing.Join(m.Client, time.Now()); g.checked && m.Secret != g.secret {
@@ -134,6 +137,7 @@ func (p *Pool) Join(login backend.Login, told *Told, evict func()) (leave func()
 		p.mu.Lock()
 		defer p.unlock()
 		g.members.Remove(place)
+		p.recount(g)
 		countDown(g.clients, login.Defaults)
 		countDown(g.startups, login.Startup)
 		g.standing.Leave(m.Client)

@@ -82,10 +82,7 @@ func (l *ledger) needOf(q *queue) need {
 		return another
 	case q.finishesPrepared():
 		return rescue
-	case q.class == Flush, q.group.has(func(s *slot) bool { return works(s) && (q.class != Session || s.queue.class == Session) }):
-		if q.class == Session && q.table == Prepares {
-			return onlyPrepares
-		}
+	case q.class == Flush, q.group.served:
 		return firstOfUse
 	case l.count(func(s *slot) bool { return works(s) && s.group.key.database == q.group.key.database }) > 0:
 		return firstOfLogin

@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -52,6 +54,39 @@ func TestLastSparePlaceGoesToAnotherDatabase(t *testing.T) {
 	}
 	c.expect(t, later, nil, stay)
 	c.expect(t, later, c.asks(c.queue("calm", "web", Session), later), open)
+}
+
+// Some roles take all that they can get, for any uses and in any order, and give nothing back.
+func TestBlockedRolesShutOutNoOther(t *testing.T) {
+	uses := []use{{class: Session}, {class: Session, table: Prepares}, {class: Waiter, table: 7}, {class: Waiter, table: 8}, {class: Replay, table: 7}}
+	random, later := rand.New(rand.NewPCG(3, 4)), start.Add(time.Minute)
+	for size := sizeForSpare; size <= 100; size++ {
+		for range 10 {
+			c := newScene(size)
+			c.budget.rescues = size > sizeForSpare && random.IntN(2) == 0
+			roles := make([]*queue, 1+random.IntN(max(1, c.budget.forClients()/2)))
+			for i := range roles {
+				roles[i] = c.queue("shop", strconv.Itoa(i), Session)
+				c.Join(backend.Login{Database: "shop", User: strconv.Itoa(i)}, nil, nil)
+			}
+			blocked := 1 + random.IntN(len(roles))
+			for _, role := range roles[:blocked] {
+				for _, i := range random.Perm(len(uses)) {
+					u := uses[i]
+					u.kind = backend.General
+					for q := role.group.queue(u); c.admits(q, later); {
+						c.leases(q, 1)
+					}
+				}
+			}
+			for _, q := range append(roles[blocked:], c.queue("shop", "newcomer", Session)) {
+				if !c.admits(q, later) {
+					t.Fatalf("%d of %d roles shut out role %s: %+v", blocked, len(roles), q.group.key.user, c.budget)
+				}
+				c.leases(q, 1)
+			}
+		}
+	}
 }
 
 func TestRefusalAnswersNoLaterRequest(t *testing.T) {

@@ -145,6 +145,7 @@ func (p *Pool) setPinned(s *slot, pinned bool) {
 	p.budget.pinned += change
 	s.group.pinned += change
 	s.queue.leases -= change
+	p.recount(s.group)
 }
 
 // pinCap is a limit on pins, and the setting that it follows from.

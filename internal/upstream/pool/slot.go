@@ -127,6 +127,18 @@ func (p *Pool) charge(s *slot, q *queue) {
 	q.leases++
 	p.crowd.count(s, q.class == Session)
 	p.setPinned(s, q.pins)
+	p.recount(s.group)
+}
+
+// recount follows a change of g's clients, leases or pins.
+func (p *Pool) recount(g *group) {
+	served := g.has(func(s *slot) bool {
+		return s.charged && !s.pinned && (s.queue.class == Session || s.queue.class == Replay)
+	})
+	counted := served || g.members.Len() > g.pinned
+	p.budget.served += one(served) - one(g.served)
+	p.budget.logins += one(counted) - one(g.counted)
+	g.counted, g.served = counted, served
 }
 
 // discharge ends a lease for its queue. The class goes on paying until refund.
@@ -142,6 +154,7 @@ func (p *Pool) refund(s *slot) {
 		p.budget.lent -= one(s.lent)
 		p.setDue(s, false)
 		s.charged, s.lent = false, false
+		p.recount(s.group)
 	}
 }
 

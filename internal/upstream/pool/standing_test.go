@@ -70,8 +70,11 @@ func TestGuardsMakeWayForAQueueWithoutALease(t *testing.T) {
 		}
 		acquire(t, p, pool.Session, rotated, none).Release()
 	}
-	for range 8 {
+	for range 5 {
 		defer acquire(t, p, pool.Session, busy, none).Release()
+	}
+	for range 3 { // no session may have the places of the other logins
+		defer acquire(t, p, pool.Flush, busy, none).Release()
 	}
 	busy.User = db.Database + "_other"
 	db.Exec(t, "CREATE ROLE "+busy.User+" LOGIN")

@@ -1,4 +1,4 @@
-"""A table is locked, and clients of four roles wait for it. A fifth role's read of another table gets no backend, and fails with 53300. Directly it is answered at once.
+"""A table is locked, and clients of four roles wait for it. A fifth role's read of another table is still answered.
 
 Control: only one role waits.
 """
