@@ -11,7 +11,7 @@ import (
 )
 
 // doubt is the doom of a session whose backend was lost behind statements that were proved to leave nothing,
-// while the server could not be asked whether those proofs still held.
+// before it had shown that those proofs still held.
 type doubt struct {
 	error // why the backend was lost
 
@@ -22,10 +22,7 @@ type doubt struct {
 // doubtState closes a lost backend that may have had state after all, and returns the session's doom.
 func (s *session) doubtState() error {
 	l := s.link
-	d := doubt{l.broken, slices.Clone(l.reach.verdicts), s.doubtedSince()}
-	if !slices.ContainsFunc(d.verdicts, func(v *plain.Verdict) bool { return v.Verified() <= d.since }) {
-		return s.loseState(l.broken)
-	}
+	d := doubt{l.broken, l.reach.toRefresh(), s.doubtedSince()}
 	s.forgetDraws()
 	s.discard()
 	return d

@@ -349,18 +349,15 @@ func (s *session) review() error {
 	if r.doubted = r.doubted || l.check != passed && !s.owns(); !r.doubted {
 		return nil
 	}
+	if l.broken != nil && !slices.ContainsFunc(r.verdicts, restsOnDefinitions) {
+		return nil
+	}
 	l.plans.expire()
-	ask, verdicts := s.askCatalog, r.toRefresh()
-	if l.broken != nil {
-		ask = s.aside()
+	if r.Kinds |= s.sweptKinds(); l.broken != nil { // it becomes a doubt. A look-up now could wait for the very place that the lost backend has
+		return errBackendLost
 	}
-	changed, err := s.refresh(ask, s.doubtedSince(), verdicts)
-	if err != nil && l.broken != nil {
-		changed, err = s.refresh(s.aside(), s.doubtedSince(), append(verdicts[:0], r.toRefresh()...))
-	}
-	if l.broken == nil || changed && !defines || err != nil {
-		r.Kinds |= s.sweptKinds()
-	}
+	verdicts := r.toRefresh()
+	changed, err := s.refresh(s.askCatalog, s.doubtedSince(), verdicts)
 	if err != nil {
 		return err
 	}

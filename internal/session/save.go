@@ -27,7 +27,8 @@ func (s *session) save() error {
 	if isRefusal(err) || l.broken != nil { // mostly a lock or a half-dropped object, which is over in a moment
 		err = s.collect()
 	}
-	l.unfit = l.unfit || !expected && (s.valued != settings || s.holds&^(holds|carry.Unmarked) != 0) // code has come and gone, and may have left more
+	stray := !expected && (s.valued != settings || s.holds&^(holds|carry.Unmarked) != 0) // code has come and gone, and may have left more
+	l.unfit = l.unfit || stray
 	s.takeOwnership()
 	s.noteLurking()
 	s.reportParams()
@@ -37,9 +38,12 @@ func (s *session) save() error {
 		s.forgetDraws()
 		s.discard()
 		return nil
-	case l.broken != nil && s.holds == 0 && !expected && s.listener == nil: // the loss is only a doubt, which can wait
-		s.doom, s.habit = s.doubtState(), outOfHabit
-		return nil
+	case l.broken != nil && s.holds == 0 && !expected && !stray: // the loss is only a doubt, which can wait
+		if s.doom, s.habit = s.doubtState(), outOfHabit; s.listener == nil {
+			return nil
+		}
+		s.settleDoubt() // it may never send another request
+		return s.doom
 	case l.broken != nil:
 		return s.loseState(l.broken)
 	case isRefusal(err): // the next saving tries again
