@@ -47,7 +47,9 @@ func (c *Client) handBack(await AwaitBackend) (retry bool) {
 		c.stop(stopLockedOut)
 		return false
 	}
-	if await(c.lane(), patience) {
+	if r.staysInSeries(now) {
+		time.Sleep(min(patience, maxQueueing))
+	} else if await(c.lane(), patience) {
 		c.wait = &wait{lane: c.lane(), key: r.awaited(), timeout: c.request.LockTimeout, began: e.now()}
 		e.waits.begin(c.wait)
 		return false

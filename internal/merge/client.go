@@ -36,11 +36,12 @@ type Client struct {
 	queue  *queue // where its last row parked
 	wait   *wait  // of its blocked row, until Replayed
 
-	row       row
-	result    Result
-	lastPlace *place                   // of its last statement, if any
-	firstUses map[uint64]time.Duration // by the ID of each shape that runs code or caches a sequence
-	drewAt    time.Duration            // see DiscardSequences
+	row        row
+	result     Result
+	lastPlaces []*place                 // of its last statement
+	heldTill   time.Duration            // see restedFor
+	firstUses  map[uint64]time.Duration // by the ID of each shape that runs code or caches a sequence
+	drewAt     time.Duration            // see DiscardSequences
 
 	// The current statement.
 	request  *Request
@@ -72,7 +73,7 @@ func (c *Client) Cancel() { c.waiter.cancel() }
 func (c *Client) Start(r *Request, mayBlock bool) {
 	c.Replayed()
 	now := c.engine.now()
-	c.request, c.waiter.noBlock, c.lastPlace = r, !mayBlock, nil
+	c.request, c.waiter.noBlock, c.lastPlaces = r, !mayBlock, nil
 	c.waiter.begin(now, c.engine.config.ParkTimeout-r.Waited)
 	t, err := c.findFirst(r)
 	if err != nil {
@@ -166,7 +167,7 @@ const (
 func (c *Client) attempt() {
 	if c.row.ranAlone = false; c.row.unit != nil {
 		c.attemptUnit()
-	} else if under, v := c.admit(); v != nil && c.fill(&c.row, under, v) && c.awaitTurn(v.plan.TimedKey) {
+	} else if under, v := c.admit(); v != nil && c.fill(&c.row, under, v) && c.awaitTurn() {
 		c.park(v)
 	}
 }

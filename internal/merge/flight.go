@@ -173,7 +173,7 @@ func (f *flight) dropsOut(r *row) bool {
 		f.answer([]*row{r}, Gone)
 	case r.anyRow(func(r *row) bool { return r.shape.table.stale.Load() }):
 		f.answer([]*row{r}, replan)
-	case r.anyRow(func(r *row) bool { return r.hasGrown() || r.shape.table.nearEnd(f.began) }):
+	case r.unit != nil && r.unit.alone, r.anyRow(func(r *row) bool { return r.hasGrown() || r.shape.table.nearEnd(f.began) }):
 		f.answer([]*row{r}, Replay)
 	case r.suspect, r.anyRow(func(r *row) bool { return !r.passesScreen() }):
 		f.suspects = append(f.suspects, r)
@@ -193,7 +193,9 @@ func (f *flight) flush(group batch.Group[*row]) {
 		Careful: group.Care != batch.Bulk || f.careful, Near: group.Care != batch.Bare && e.load.isNear(len(group.Rows), f.usualWork),
 	}
 	for _, r := range group.Rows {
-		r.place.noteSent()
+		for _, p := range r.places {
+			p.noteSent()
+		}
 		job.Rows, job.Claims = append(job.Rows, &r.Row), job.Claims+len(r.Keys)
 		job.Careful = job.Careful || began < r.shape.carefulTill.load()
 		// Its guards cannot be inline, and a flush that fails costs more than their round trip.

@@ -19,6 +19,7 @@ type server interface {
 	// nodes returns how many use the database, with this one.
 	nodes() int
 	paused() bool
+	down() bool
 	// endStuckFlushes does so as the node's own user, and returns how many there were.
 	endStuckFlushes(database string) int
 	noteStrain()
@@ -51,6 +52,7 @@ func (p pooled) nodes() int  { return p.pool.Nodes() }
 func (p pooled) noteStrain() { p.pool.NoteStrain() }
 
 func (p pooled) paused() bool              { return p.pool.Paused() }
+func (p pooled) down() bool                { return p.pool.Down() }
 func (p pooled) noteDelay(d time.Duration) { p.pool.NoteDelay(d) }
 
 type pooledLease struct {

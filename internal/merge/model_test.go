@@ -132,6 +132,7 @@ type model struct {
 }
 
 func (m *model) limit() int                 { return cap(m.flushing) }
+func (*model) down() bool                   { return false }
 func (m *model) paused() bool               { return false }
 func (m *model) endStuckFlushes(string) int { return 0 }
 func (m *model) nodes() int                 { return m.engines }

@@ -19,8 +19,8 @@ type row struct {
 	arena     []byte
 	waiter    *waiter // the client's; it never changes
 
-	unit      *unit  // if it is the first of one
-	place     *place // if its key has a rounded time
+	unit      *unit    // if it is the first of one
+	places    []*place // one for each key with a rounded time, of all its unit
 	scope     unique.Handle[scope]
 	shape     *shape
 	binding   *plan.Binding
@@ -68,8 +68,8 @@ func (r *row) giveBack() {
 	if r.unit != nil && r.outcome == Committed {
 		r.holdReplies()
 	}
-	if r.place != nil && r.place.endAttempt(r.outcome == Committed && r.Fate == flush.Stored, r.isDuplicate()) {
-		r.outcome = replan
+	if r.places != nil {
+		r.endAttempt()
 	}
 	r.returned.Store(true)
 	w.bell.ring()
@@ -150,10 +150,10 @@ func (r *row) setBack() bool {
 func (r *row) release() {
 	r.Form, r.shape, r.binding, r.Own, r.Notices, r.bytes, r.setbacks = nil, nil, nil, flush.Original{}, nil, 0, 0
 	r.blockedAt, r.lockedAt, r.reply = 0, 0, nil
-	if r.place != nil {
-		r.place.leave()
-		r.place = nil
+	for _, p := range r.places {
+		p.leave()
 	}
+	r.places = nil
 	clear(r.Cells)
 	if cap(r.Reply) > keepText {
 		r.Reply = nil

@@ -1,17 +1,19 @@
 package merge
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
-	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 )
 
 // Under a plan.TimedKey, rows that have waited together would get one time, and be each other's duplicates. So those that agree
 // in the rest of the key form a series, and one that came a whole grain after the last also starts a grain after it. It waits
 // for that before it parks, with no backend, and not for the other's commit. Rows that came closer could have met anyway.
+//
+// Where the grain is not known, a row assumes the coarsest that it came apart by.
 //
 // The server may still run two at once. A row that could only so have become a duplicate is not stored, and is sent again.
 
@@ -40,6 +42,7 @@ type seriesKey struct {
 type series struct {
 	users   int
 	last    *place   // to have come
+	booked  *place   // to start last
 	waiting []*place // to start, in order
 	running []*place // that have started, and have no outcome
 	started time.Duration
@@ -52,12 +55,15 @@ type place struct {
 	bell    *bell
 	key     seriesKey
 	series  *series
-	grain   time.Duration
+	grain   time.Duration // zero until join, if it is not known
 	arrived time.Duration
+	rested  time.Duration // see Client.restedFor
+	keeps   time.Duration // its series, after it has left
 	space   time.Duration // that it keeps from the start of the row before, or zero
 
 	lone     bool          // no other came within a grain of it
 	parked   time.Duration // for its present attempt
+	sent     time.Duration // last, or zero
 	meetings int
 }
 
@@ -76,7 +82,7 @@ func (s *spacing) leave(key seriesKey, after time.Duration) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.byKey[key].users--; s.byKey[key].users == 0 {
-			s.byKey[key].last = nil // an idle client may still hold the series
+			s.byKey[key].last, s.byKey[key].booked = nil, nil // an idle client may still hold the series
 			delete(s.byKey, key)
 		}
 	})
@@ -89,15 +95,31 @@ func (p *place) lock() (unlock func()) {
 
 func (p *place) join() {
 	defer p.lock()()
-	p.series, p.space, p.lone = p.engine.spacing.use(p.key), p.grain+maxMargin, true
-	if last := p.series.last; last != nil {
-		if spare := (p.arrived - last.arrived).Abs() - p.grain; spare >= 0 && len(p.series.waiting) < maxHeld {
-			p.space = p.grain + min(spare/2, maxMargin)
-		} else {
-			p.space, p.lone, last.lone = 0, false, false
-		}
+	s, apart := p.engine.spacing.use(p.key), time.Hour
+	if s.last != nil {
+		apart = min((p.arrived - s.last.arrived).Abs(), cmp.Or(p.rested, apart))
 	}
-	p.series.last = p
+	if p.keeps = cmp.Or(p.grain, time.Second); p.grain == 0 {
+		p.grain = coarsestGrain(apart, s.last != nil && (s.last.sent == 0 || s.last.sent > p.arrived))
+	}
+	if spare := apart - p.grain; spare >= 0 && len(s.waiting) < maxHeld {
+		p.space, p.lone = p.grain+min(spare/2, maxMargin), true
+	} else {
+		s.last.lone = false
+	}
+	p.series, s.last = s, p
+}
+
+// coarsestGrain returns a power of ten from a millisecond to a second. Behind a row that has waited all that time, it is any whole seconds.
+func coarsestGrain(apart time.Duration, stalled bool) time.Duration {
+	if stalled && apart >= time.Second {
+		return apart.Truncate(time.Second)
+	}
+	grain := time.Second
+	for grain > max(apart, time.Millisecond) {
+		grain /= 10
+	}
+	return grain
 }
 
 // due returns when the row may start, if no other does so first. It needs the lock.
@@ -136,11 +158,11 @@ func (p *place) setRunning(running bool) {
 	}
 }
 
-// noteSent comes with each sending of a row, which may have no place.
+// noteSent comes with each sending of a row.
 func (p *place) noteSent() {
-	if p != nil && p.space > 0 {
-		defer p.lock()()
-		p.series.started = max(p.series.started, p.engine.now())
+	defer p.lock()()
+	if p.sent = p.engine.now(); p.space > 0 {
+		p.series.started, p.series.booked = max(p.series.started, p.sent), nil
 		p.setRunning(true)
 	}
 }
@@ -160,24 +182,75 @@ func (p *place) endAttempt(stored, duplicate bool) (again bool) {
 	return again
 }
 
-// awaitTurn reports whether the row may park, and otherwise sets c.result.
-func (c *Client) awaitTurn(key plan.TimedKey) bool {
+// takePlaces puts the row, or each of its unit, in its series. All clients then wait for theirs in one order.
+func (c *Client) takePlaces() {
 	r := &c.row
-	if r.place == nil && key.Grain > 0 && !r.suspect {
-		if hash, grain := r.SeriesKey(key), key.GrainOf(r.Cells); hash != 0 && grain > 0 {
-			r.place = &place{engine: c.engine, bell: &c.waiter.bell, key: seriesKey{r.scope.Value().login.Database, hash}, grain: grain, arrived: r.arrived}
-			r.place.join()
-			c.lastPlace = r.place
+	r.anyRow(func(each *row) bool {
+		for i := range each.shape.Plan.TimedKeys {
+			if key := &each.shape.Plan.TimedKeys[i]; key.Binds(each.Cells) {
+				r.places = append(r.places, &place{
+					engine: c.engine, bell: &c.waiter.bell, key: seriesKey{r.scope.Value().login.Database, each.SeriesKey(key)},
+					grain: key.Grain, arrived: r.arrived, rested: c.restedFor(),
+				})
+			}
+		}
+		return false
+	})
+	slices.SortFunc(r.places, func(a, b *place) int { return cmp.Compare(a.key.rest, b.key.rest) })
+	r.places = slices.CompactFunc(r.places, func(a, b *place) bool { return a.key == b.key })
+	for _, p := range r.places {
+		p.join()
+	}
+	c.lastPlaces = r.places
+}
+
+// restedFor returns the time since a row of the client's was last held, or zero if none was. Its next row is apart from
+// others by no more than that. Otherwise clients that send without a pause would keep for ever a distance that the node has made.
+func (c *Client) restedFor() time.Duration {
+	if c.heldTill == 0 {
+		return 0
+	}
+	return max(1, c.row.arrived-c.heldTill)
+}
+
+// awaitTurn reports whether the row may park, and otherwise sets c.result.
+func (c *Client) awaitTurn() bool {
+	r := &c.row
+	if r.places == nil && !r.suspect {
+		c.takePlaces()
+	}
+	for _, p := range r.places {
+		if p.mayStart() {
+			continue
+		}
+		if stop := c.waiter.wait(nil, p.mayStart); stop != nil {
+			c.result = *stop
+			return false
+		}
+		c.heldTill = c.engine.now()
+	}
+	return true
+}
+
+// endAttempt tells a row's series of its outcome, and has it sent again if it may be a needless duplicate.
+func (r *row) endAttempt() {
+	stored, duplicate := r.outcome == Committed && (r.unit != nil || r.Fate == flush.Stored), r.unit == nil && r.isDuplicate()
+	for _, p := range r.places {
+		if r.outcome == Replay && r.unit != nil && r.unit.alone && p.space > 0 {
+			p.book()
+		}
+		if p.endAttempt(stored, duplicate) {
+			r.outcome = replan
 		}
 	}
-	if r.place == nil {
-		return true
-	}
-	stop := c.waiter.wait(nil, r.place.mayStart)
-	if stop != nil {
-		c.result = *stop
-	}
-	return stop == nil
+}
+
+// staysInSeries reports whether a blocked row should wait for its table in the node. Its session could not send it again.
+func (r *row) staysInSeries(now time.Duration) bool {
+	return (r.obstacle == tableLock || r.blockedAt == now) && slices.ContainsFunc(r.places, func(p *place) bool {
+		defer p.lock()()
+		return p.lone && p.series.users > 1 && now < r.blockedAt+p.engine.config.ParkTimeout
+	})
 }
 
 // isDuplicate reports whether a key has kept the row out, and running it again would repeat nothing.
@@ -189,15 +262,19 @@ func (r *row) isDuplicate() bool {
 func (p *place) leave() {
 	defer p.lock()()
 	p.setRunning(false)
-	p.engine.spacing.leave(p.key, p.grain)
+	p.engine.spacing.leave(p.key, p.keeps)
 }
 
 // KeepDistance waits until a row that has been left to its session may start. That must have its backend.
 func (c *Client) KeepDistance() {
-	if p := c.lastPlace; p != nil && p.space > 0 {
-		c.lastPlace = nil
-		time.Sleep(p.book())
+	var wait time.Duration
+	for _, p := range c.lastPlaces {
+		if p.space > 0 {
+			wait = max(wait, p.book())
+		}
 	}
+	c.lastPlaces = nil
+	time.Sleep(wait)
 }
 
 // book gives the row the next start, ahead of all that have no backend, and returns the time until then.
@@ -206,9 +283,10 @@ func (p *place) book() time.Duration {
 	now, s := p.engine.now(), p.engine.spacing.use(p.key)
 	p.series = s
 	wait := max(0, p.due()-now)
-	if wait > p.grain+maxQueueing {
+	if wait > p.keeps+maxQueueing || s.booked == p {
 		wait = 0
 	}
+	s.booked = p
 	s.started, s.stored = max(s.started, now+wait), max(s.stored, now+wait+maxQueueing) // its outcome is never heard of
 	p.engine.spacing.leave(p.key, wait+p.space)
 	return wait

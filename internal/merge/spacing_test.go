@@ -85,3 +85,32 @@ func TestBacklogOfASeriesIsBounded(t *testing.T) {
 		t.Errorf("the last row starts %v late", late)
 	}
 }
+
+func TestClientsThatNeverRestLoseTheirDistance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := &Engine{began: time.Now(), spacing: spacing{byKey: map[seriesKey]*series{}}}
+		var clients sync.WaitGroup
+		for range 2 {
+			time.Sleep(1300 * time.Millisecond)
+			clients.Go(func() {
+				c := &Client{engine: e}
+				for range 100 {
+					c.row.arrived = e.now()
+					p := &place{engine: e, bell: &bell{absentSession{}, make(chan struct{}, 1)}, arrived: e.now(), rested: c.restedFor()}
+					p.join()
+					if time.Sleep(5*time.Second - e.now()); !p.mayStart() {
+						startInFlush(p)
+						c.heldTill = e.now()
+					}
+					p.noteSent()
+					time.Sleep(time.Millisecond)
+					p.endAttempt(true, false)
+					p.leave()
+				}
+			})
+		}
+		if clients.Wait(); e.now() > 15*time.Second {
+			t.Errorf("the last row ends only at %v", e.now())
+		}
+	})
+}

@@ -30,6 +30,8 @@ const (
 	lockedLasts = 40 * time.Millisecond
 	// The study of a table with so many partitions takes too long to wait for at all, unless the table is so busy that its rows would queue for longer to run alone.
 	manyPartitions = 64
+	// After a pause or an outage all studies begin together, so their rows wait so many times longer.
+	backlogPatience = 8
 )
 
 // studies rations the engine's studies.
@@ -188,9 +190,14 @@ func (v *verdict) lendable() bool { return !v.plan.Table.HasRowSecurity && v.pla
 // the statement must stop.
 func (c *Client) await(s *study, patience time.Duration) (stop *Result) {
 	s.wanted.Add(1)
+	var backlogTill time.Duration
 	stop = c.waiter.wait(s.done, func() bool {
-		asked := s.asked.load()
-		return asked != 0 && c.engine.now() >= asked+patience && !c.engine.server.paused()
+		asked, now := s.asked.load(), c.engine.now()
+		if c.engine.server.paused() || c.engine.server.down() {
+			backlogTill = min(now+backlogPatience*patience, c.waiter.deadline-2*patience)
+			return false
+		}
+		return asked != 0 && now >= max(asked+patience, backlogTill)
 	})
 	select {
 	case <-s.done:

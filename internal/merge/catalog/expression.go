@@ -24,7 +24,6 @@ type Expression struct {
 	Casts       []uint32 // the types that it casts to without a call, and those of its constants that are not built in
 	Reads       []int    // the numbers of the columns that it reads, with 0 for a whole row or a system column
 	Constant    uint32   // the type of its first constant
-	Words       string   // its constants that are one word, each in quotes
 	ShowsPath   bool     // has CURRENT_SCHEMA, or a regclass or its like that is not for nextval
 	Subquery    bool
 	Clock       bool // has CURRENT_TIMESTAMP or its like; now() is among Calls
@@ -145,15 +144,6 @@ func (e *Expression) readField(w words) {
 	case ":opnos": // (o 1 2)
 		for ahead := 2; w.number(ahead) != 0; ahead++ {
 			e.RowOperator = e.RowOperator || w.number(ahead) >= FirstUserOID
-		}
-	case ":constvalue": // 8 [ 32 0 0 0 104 111 117 114 ]
-		const header = 4
-		var word []byte
-		for ahead := 3 + header; 'a' <= w.number(ahead)|' ' && w.number(ahead)|' ' <= 'z'; ahead++ {
-			word = append(word, byte(w.number(ahead)))
-		}
-		if len(word) > 0 && header+len(word) == int(value) {
-			e.Words += "'" + string(word) + "'"
 		}
 	case ":varattno":
 		e.Reads = append(e.Reads, int(value))

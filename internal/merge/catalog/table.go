@@ -142,6 +142,8 @@ type Key struct {
 	Columns    []string    // all that it reads, in its own order
 	Plain      bool        // equal values in those columns are what it refuses in the whole table, and it can find them
 	Exact      bool        // it is Plain, or would be without its condition
+	Excludes   bool        // it is an exclusion constraint
+	NullsMeet  bool        // it has NULLS NOT DISTINCT
 	Computed   *Expression // all of its expressions, if it has any
 }
 

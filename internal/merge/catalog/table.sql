@@ -142,8 +142,8 @@ WITH RECURSIVE named AS (
          (CASE WHEN pg_catalog.current_setting('array_nulls') = 'off' THEN 'array_nulls is off' END),
          (CASE WHEN pg_catalog.current_setting('transform_null_equals') = 'on' THEN 'transform_null_equals is on' END)
 ), keys AS (
-  SELECT pg_catalog.min(indexrelid) AS oid, name, exact, whole, pg_catalog.min(tree) AS tree, columns FROM (
-    SELECT indexrelid,
+  SELECT pg_catalog.min(indexrelid) AS oid, name, exact, whole, indisexclusion, indnullsnotdistinct, pg_catalog.min(tree) AS tree, columns FROM (
+    SELECT indexrelid, indisexclusion, indnullsnotdistinct,
       CASE WHEN own THEN (
         SELECT conname FROM pg_catalog.pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u', 'x')) END AS name,
       own AND NOT indisexclusion AND indisvalid AND indexprs IS NULL AND NOT EXISTS (
@@ -161,7 +161,7 @@ WITH RECURSIVE named AS (
           AND (attnum = ANY ((indkey::int2[])[:indnkeyatts - 1]) OR indexprs::text ~ (':varattno (0|' || attnum || ') '))
         ORDER BY pg_catalog.array_position(indkey::int2[], attnum), attnum) AS columns
     FROM indexes WHERE indisunique OR indisexclusion) k
-  GROUP BY name, exact, whole, tree IS NULL, columns
+  GROUP BY name, exact, whole, indisexclusion, indnullsnotdistinct, tree IS NULL, columns
 )
 SELECT pg_catalog.json_build_object(
   'oid', t.oid::int8,
@@ -224,7 +224,7 @@ SELECT pg_catalog.json_build_object(
   'checks', ARRAY(SELECT pg_catalog.pg_get_expr(conbin, conrelid) FROM own_constraints WHERE contype = 'c' ORDER BY oid),
   'keys', ARRAY(
     SELECT pg_catalog.json_build_object('constraint', name, 'plain', exact AND whole, 'exact', exact, 'columns', columns,
-      'computed', CASE WHEN tree IS NOT NULL THEN pg_catalog.json_build_object('tree', tree) END)
+      'excludes', indisexclusion, 'nullsMeet', indnullsnotdistinct, 'computed', CASE WHEN tree IS NOT NULL THEN pg_catalog.json_build_object('tree', tree) END)
     FROM keys ORDER BY oid),
   'foreignKeys', ARRAY(
     SELECT (

@@ -124,13 +124,20 @@ func (r *Row) Prepare(ownOnly bool) {
 // uncopy sends a row over arrays that was to be copied.
 func (r *Row) uncopy() { r.encoding = max(r.encoding, Arrays) }
 
+// hash is zero if one of the slots is NULL.
 func (r *Row) hash(salt uint32, slots []int) uint64 {
-	var buf [16]byte
-	hash := uint64(salt)
 	for _, slot := range slots {
 		if r.Cells[slot].Bytes == nil {
 			return 0
 		}
+	}
+	return r.hashWithNulls(salt, slots)
+}
+
+func (r *Row) hashWithNulls(salt uint32, slots []int) uint64 {
+	var buf [16]byte
+	hash := uint64(salt)
+	for _, slot := range slots {
 		binary.BigEndian.PutUint64(buf[:], hash)
 		binary.BigEndian.PutUint64(buf[8:], xxhash.Sum64(r.Cells[slot].Bytes))
 		hash = xxhash.Sum64(buf[:])
@@ -174,8 +181,8 @@ func (r *Row) ParentKey() uint64 {
 	return r.hash(^p.Table.OID, p.ParentSlots)
 }
 
-// SeriesKey returns a hash of the rest of a key, or zero if that has a NULL.
-func (r *Row) SeriesKey(key plan.TimedKey) uint64 { return r.hash(r.table().facts.OID, key.Rest) }
+// SeriesKey returns a hash of the rest of a key.
+func (r *Row) SeriesKey(key *plan.TimedKey) uint64 { return r.hashWithNulls(key.Salt, key.Rest) }
 
 // reset gives the row the fate that it has unless the server says otherwise.
 func (r *Row) reset(fate Fate) {

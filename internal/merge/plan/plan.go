@@ -69,8 +69,8 @@ type Plan struct {
 	// OncePerKey says that two rows of one key could write the same coarse time, and must not share a flush.
 	OncePerKey bool
 	// KeyGrain is the microseconds to which that key rounds a timestamp, or zero.
-	KeyGrain int64
-	TimedKey TimedKey
+	KeyGrain  int64
+	TimedKeys []TimedKey
 	// SkipIsAnswer says that a row that the client's own conflict clause skipped
 	// would have been skipped alone too, and needs nothing more.
 	SkipIsAnswer bool
@@ -229,7 +229,7 @@ func Build(in Input) (*Plan, *Binding, error) {
 		return nil, nil, refuse("Remove it.", "a parameter is declared but not used")
 	}
 	b.orderKey()
-	b.buildTimedKey()
+	b.buildTimedKeys()
 	b.plan.Searched = b.searchedSlots()
 	b.buildCopy()
 	b.buildInUnit()

@@ -22,6 +22,7 @@ type column struct {
 	set    string        // what SET assigns to it, if anything
 	slots  []int
 	draws  []uint32 // the sequences that its value may draw from
+	asked  []string // the functions that its value calls, as catalog.Function.Asked
 	twin   int      // the slot, if not zero, that SET assigns to it
 	direct bool     // its one slot holds the client's parameter, as the column's type
 	drawn  bool     // its value is nothing but a draw, which the role could make
@@ -116,7 +117,8 @@ func (b *builder) fillDefault(c *column, def *catalog.Expression) (err error) {
 	if c.sql, c.listed, err = b.defaultSQL(def); err != nil {
 		return err
 	}
-	c.fresh, c.timed = b.hasEffect(catalog.Fresh, askedBy(def)...), b.readsClock(def) || b.callsClock(c, askedBy(def))
+	c.asked = askedBy(def)
+	c.fresh, c.timed = b.hasEffect(catalog.Fresh, c.asked...), b.readsClock(def) || b.callsClock(c, c.asked)
 	c.coarse = c.timed && b.coarseTime(c, c.sql, nil)
 	if c.listed && !c.Insertable {
 		c.sql, c.listed, c.coarse = "", false, true
@@ -143,8 +145,9 @@ func (b *builder) fillGiven(c *column) (err error) {
 	if c.sql, c.timed, err = b.expression(e, c, &c.slots); err != nil {
 		return err
 	}
-	c.fresh = b.hasEffect(catalog.Fresh, funcNames(e)...) || e.LooksUp() || len(e.Sourced) > 0
-	c.timed = c.timed || b.callsClock(c, funcNames(e))
+	c.asked = funcNames(e)
+	c.fresh = b.hasEffect(catalog.Fresh, c.asked...) || e.LooksUp() || len(e.Sourced) > 0
+	c.timed = c.timed || b.callsClock(c, c.asked)
 	c.coarse = c.timed && b.coarseTime(c, c.sql, &e)
 	var sequences []catalog.Sequence
 	for _, name := range e.Sequences {

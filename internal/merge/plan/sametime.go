@@ -49,7 +49,7 @@ func (b *builder) coarseTime(c *column, sql string, e *sqltext.Expr) bool {
 		return true
 	}
 	if e == nil {
-		return sql != rowTime && sql != "pg_catalog.clock_timestamp()"
+		return sql != rowTime && sql != runningClock
 	}
 	rounds := func(f sqltext.Name) bool { return !b.hasEffect(catalog.Clock, f.Name) && f.Name != "clock_timestamp" }
 	narrows := func(t sqltext.TypeName) bool { return t.Modified || !slices.Contains(exact, b.Names.TypeNames[t.SQL]) }

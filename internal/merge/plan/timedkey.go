@@ -4,6 +4,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,119 +14,114 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 )
 
-// TimedKey stands for the keys in which only a rounded time tells some new rows apart. It says when rows are sent, and never what is stored.
+// TimedKey is a key in which only a rounded time may tell some new rows apart. It says when rows are sent, and never what is stored.
+// Every key that the time can reach is one, unless it plainly has an ID or microseconds, or no more than the minute.
 type TimedKey struct {
-	Grain time.Duration // to which the time is rounded, or zero if there is no such key
+	Salt  uint32        // tells it from other keys
+	Grain time.Duration // to which the time is rounded, or zero if only the server knows
 	Rest  []int         // rows meet only if they agree in these slots
 
-	words  []int // the slots that may say how the time is rounded, since a statement's literals are lifted
-	scales bool  // an epoch would be multiplied
+	voids []int // a row with a NULL in one of these slots meets no other
+	units []int // if there are any, the time is only cut to the units that these slots name
 }
 
-// GrainOf returns the grain for one row, or zero.
-func (k TimedKey) GrainOf(cells []value.Cell) time.Duration {
-	const longestWord = 32
-	grain := k.Grain
-	for _, slot := range k.words {
-		switch word := cells[slot].Bytes; {
-		case len(word) > longestWord:
-		case !k.scales && countsEpoch.Match(word):
-			grain = max(grain, time.Second)
-		default:
-			grain = max(grain, grainOf("'"+string(word)+"'"))
-		}
-	}
-	if grain >= coarseGrain {
-		return 0
-	}
-	return grain
+// Binds reports whether a row could meet another under the key because they have waited together.
+func (k *TimedKey) Binds(cells []value.Cell) bool {
+	isNull := func(slot int) bool { return cells[slot].Bytes == nil }
+	isFine := func(slot int) bool { return !coarseUnit.Match(cells[slot].Bytes) }
+	return !slices.ContainsFunc(k.voids, isNull) && (k.units == nil || slices.ContainsFunc(k.units, isFine))
 }
-
-const (
-	// usualGrain is assumed of a time that may be rounded, and does not show how far.
-	usualGrain = time.Millisecond
-	// No wait in a node brings rows together that came coarseGrain apart.
-	coarseGrain = time.Minute
-)
 
 var (
-	cutsCoarsely = regexp.MustCompile(`(?i)'(minute|hour|day|week|month|quarter|year)s?'|::date\b`)
-	cutsSeconds  = regexp.MustCompile(`(?i)'sec(ond)?s?'|time(stamp)?(tz)?\(0\)|MI:?SS'`)
-	countsEpoch  = regexp.MustCompile(`(?i)^[^*]*\bepoch\b[^*]*$`)
+	// No wait in a node brings rows together that came a coarseUnit apart.
+	coarseUnit = regexp.MustCompile(`(?i)^'?(minute|hour|day|week|month|quarter|year)s?'?$`)
+	// truncation matches a value that is one call, once the time in it is a word.
+	truncation = regexp.MustCompile(`(?i)^(?:pg_catalog ?\. ?)?date_trunc ?\( ?(?:\$(\d+)|('\w+'))[^()]*\)$`)
+
+	randomMakers = append([]string{"random", "gen_random_bytes", "uuidv7", "uuid_generate_v1", "uuid_generate_v1mc"}, idMakers...)
 )
 
-func (b *builder) buildTimedKey() {
-	timed := &b.plan.TimedKey
+const runningClock = "pg_catalog.clock_timestamp()"
+
+func (b *builder) buildTimedKeys() {
 	if b.Insert.Call != nil || b.plan.Keyed() {
 		return
 	}
-	for _, key := range b.Table.Keys {
-		var own TimedKey
-		for _, name := range b.inTableOrder(key.Columns) {
-			c := b.columns[name]
-			own.Grain, own.Rest = max(own.Grain, b.grainIn(key, c)), append(own.Rest, c.slots...)
-			if c.coarse {
-				own.words = append(own.words, c.slots...)
-				own.scales = own.scales || !value.IsInteger(c.base.OID) || strings.Contains(strings.ReplaceAll(c.sql, rowTime, ""), "*")
-			}
-		}
-		switch {
-		case own.Grain == 0, own.Grain >= coarseGrain, slices.ContainsFunc(key.Columns, b.mayBeID):
-		case timed.Grain == 0:
-			*timed = own
-		default:
-			timed.Grain = max(timed.Grain, own.Grain)
-			timed.Rest = slices.DeleteFunc(timed.Rest, func(slot int) bool { return !slices.Contains(own.Rest, slot) })
+	for i, key := range b.Table.Keys {
+		if timed, ok := b.timedKey(key); ok {
+			timed.Salt = b.Table.OID + uint32(i)<<24
+			b.plan.TimedKeys = append(b.plan.TimedKeys, timed)
 		}
 	}
 }
 
-// mayBeID reports whether a column may differ in each row whatever its time and slots. Holding such rows back would only slow them.
-func (b *builder) mayBeID(name string) bool {
-	switch c := b.columns[name]; {
+func (b *builder) timedKey(key catalog.Key) (timed TimedKey, ok bool) {
+	var grains []time.Duration
+	for _, name := range b.inTableOrder(key.Columns) {
+		c := b.columns[name]
+		asStored := !key.Excludes && (key.Computed == nil || !key.Computed.MayRead(b.Table, c.Column))
+		asGiven := asStored && !c.changed && !b.partitionsGenerate()
+		if asStored && b.isID(c) || asGiven && c.timed && !c.coarse {
+			return timed, false
+		}
+		if asGiven && c.direct && !key.NullsMeet {
+			timed.voids = append(timed.voids, c.slots...)
+		}
+		for _, from := range b.sourcesOf(c) {
+			timed.Rest = append(timed.Rest, from.slots...)
+			switch cut := truncation.FindStringSubmatch(strings.NewReplacer(rowTime, "t", runningClock, "t").Replace(from.sql)); {
+			case !b.mayHoldTime(from), c.base.OID == pgtype.DateOID:
+			case cut != nil && !from.changed && cut[1] != "":
+				param, _ := strconv.Atoi(cut[1]) // it is all digits
+				timed.units = append(timed.units, param-firstSlot)
+			case cut != nil && !from.changed && coarseUnit.MatchString(cut[2]):
+			case asGiven && (c.sql == rowTime || c.sql == runningClock) && c.base.Category == catalog.CategoryDateTime && c.base.modifier >= 0:
+				grains = append(grains, time.Microsecond*time.Duration(math.Pow10(microseconds-int(c.base.modifier))))
+			default:
+				grains = append(grains, 0)
+			}
+		}
+	}
+	if grains == nil {
+		return timed, timed.units != nil
+	}
+	if timed.units = nil; slices.Max(grains) > 0 { // any one column tells rows apart
+		timed.Grain = max(slices.Max(grains), time.Millisecond)
+	}
+	return timed, true
+}
+
+// sourcesOf returns the columns that c's value is made of.
+func (b *builder) sourcesOf(c *column) []*column {
+	return slices.DeleteFunc(slices.Clone(b.row), func(from *column) bool {
+		return from != c && (!c.Generated || !b.generatedFrom(c, from)) && (!b.partitionsGenerate() || !b.mayHoldTime(from))
+	})
+}
+
+// partitionsGenerate reports whether a partition may compute a column otherwise than the table.
+func (b *builder) partitionsGenerate() bool {
+	return slices.ContainsFunc(b.Table.Expressions, func(own catalog.Expression) bool {
+		return own.Place == "a generated column of a partition" && !slices.ContainsFunc(b.Table.Expressions, func(e catalog.Expression) bool {
+			return strings.HasPrefix(e.Place, "generated column ") && slices.Equal(e.Calls, own.Calls)
+		})
+	})
+}
+
+func (b *builder) mayHoldTime(c *column) bool {
+	return c.timed || b.leadsTo(runningClocks, c.asked) || c.changed && slices.ContainsFunc(b.triggers(), b.stamps)
+}
+
+// isID reports whether a column has a drawn or random part. Holding such rows back would only slow them.
+func (b *builder) isID(c *column) bool {
+	makesOnlyIt := func(t *catalog.Trigger) bool {
+		work := b.functionOf(t).Work
+		return t.Before && callsAny(work, randomMakers) && slices.Equal(work.Assigned, []string{c.Name})
+	}
+	switch {
 	case len(c.draws) > 0:
 		return true
 	case b.temporal(c.base.Type):
 		return false
-	case c.changed, c.Generated:
-		return true
-	case c.given != nil && (c.given.LooksUp() || len(c.given.Sourced) > 0):
-		return len(c.slots) == 0
-	default:
-		return c.fresh && (!strings.Contains(strings.ToLower(c.sql), "epoch") || strings.Contains(strings.ToLower(c.sql), "random"))
 	}
-}
-
-// grainIn returns how far a key rounds the time in one of its columns, or zero.
-func (b *builder) grainIn(key catalog.Key, c *column) (grain time.Duration) {
-	switch {
-	case !c.timed, c.base.OID == pgtype.DateOID:
-		return 0
-	case value.IsInteger(c.base.OID) && countsEpoch.MatchString(strings.ReplaceAll(c.sql, rowTime, "")):
-		grain = time.Second
-	case c.base.modifier >= 0 && c.base.modifier < microseconds && b.temporal(c.base.Type):
-		grain = time.Microsecond * time.Duration(math.Pow10(microseconds-int(c.base.modifier)))
-	}
-	if c.coarse {
-		grain = max(grain, grainOf(c.sql))
-	}
-	for _, e := range b.Table.Expressions {
-		if e.Place == "generated column "+c.Name {
-			grain = max(grain, grainOf(e.Text))
-		}
-	}
-	if key.Computed != nil && key.Computed.MayRead(b.Table, c.Column) {
-		grain = max(grain, grainOf(key.Computed.Words))
-	}
-	return grain
-}
-
-func grainOf(sql string) time.Duration {
-	switch {
-	case cutsCoarsely.MatchString(sql):
-		return coarseGrain
-	case cutsSeconds.MatchString(sql):
-		return time.Second
-	}
-	return usualGrain
+	return b.leadsTo(randomMakers, c.asked) || slices.ContainsFunc(b.triggers(), makesOnlyIt)
 }

@@ -4,7 +4,6 @@ node a few in a hundred may get INSERT 0 0 and no error.
 
 Who meets it: an ordinary operation.
 Control: nobody holds the table.
-Shows by chance.
 """
 
 import time
@@ -21,6 +20,8 @@ def dropped(server, endpoint, device):
     migration.must("BEGIN" if CONTROL else "BEGIN; CREATE INDEX ON reading (value)")
     for value, client in enumerate(clients):
         client.send(Parse(INSERT), Bind(device, value), Execute(), SYNC)
+        while endpoint is not server and sum("idle" in row for row in endpoint.console("SHOW CLIENTS")) >= ROWS - value and not CONTROL:
+            pass  # a busy node would read two rows at once
         time.sleep(APART)  # the device's own pace
     migration.must("COMMIT")
     for client in clients:

@@ -3,7 +3,6 @@ pause of a node that has not yet seen those statements. Directly all 120 are sto
 
 Who meets it: a node that was started shortly before a pause or outage. Five tables were enough on a busy machine. 30c8bcd7 and f9b920d lose more.
 Control: the statements have run before the pause.
-Shows by chance.
 """
 
 import collections

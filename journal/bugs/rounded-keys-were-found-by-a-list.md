@@ -1,0 +1,24 @@
+# Keys with a rounded time were found by a list
+
+Cases: `loss-rows-under-any-form-of-rounded-key-meet-after-a-pause`, `loss-rows-whose-trigger-rounds-their-key-to-seconds-meet-after-a-pause`, `loss-units-keyed-by-a-rounded-time-meet-after-a-pause`,
+`loss-rows-of-unstudied-forms-keyed-by-a-rounded-time-meet-after-a-pause`, `loss-rows-keyed-by-a-rounded-now-are-dropped-behind-a-table-lock`. Found by models testing [the first fix](rows-keyed-by-a-rounded-time-were-dropped.md).
+
+**How it showed.** Rows that came seconds apart during a pause got one time, and `DO NOTHING` dropped all but one. All 13 forms of key in the first case did so.
+
+| Cause | Fix |
+|---|---|
+| Patterns read the grain from the SQL, and what they missed counted as a millisecond. One coarse column excused its whole key | Only a column's precision is read. Otherwise a row assumes the coarsest grain that it came apart by. A key is excused only by an ID, by microseconds, or if all its times are plainly coarse |
+| A table had one series for all its keys, and none for a NULL | Each key has its own. A NULL counts unless it plainly voids the key |
+| Units had no place in a series | Each of their rows has. One that cannot merge parks all the same, and goes to its session when its turn and a backend have come |
+| After a pause, rows gave up on studies that had only just begun | They wait eight times as long then |
+| Behind a locked table, sessions ran rows on cold backends, whose starts fell together. Those cannot be sent again | A row whose series has others waits for its table in the node |
+
+Two clients that send without a pause would have kept a distance of a second for ever, since each answer then comes a second after the other's. So a client whose row was held is apart from others by no more than the time since.
+
+**Cost.** After a pause, a row under a key of unknown grain can wait as long as the pause lasted, even if the key is in fact by the millisecond or the day. Behind a locked table such rows are stored up to 250 ms late. Neither was measured under load.
+
+**Still open.** `loss-transactions-keyed-by-a-rounded-time-meet-after-a-stall`. A transaction's `now()` is fixed by its first statement, before the node can know what it will write. So only spacing all
+transactions that have waited for a backend would do, and by seconds. That is the third attempt of the first fix, for all work: it stalled the node at a grain of a millisecond. No new build was tried, and nothing is left to try for the kind.
+Rows on different nodes, and those that wait unread behind their own connection's last, are beyond any fix in a node.
+
+**Tests.** The cases, `TestGrainOfATimedKey` and `TestClientsThatNeverRestLoseTheirDistance`.
