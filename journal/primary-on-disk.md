@@ -27,3 +27,12 @@ A model testing restarts found these. Each case is in test/known/fixed.
 | `loss-node-undoes-a-failback-when-the-abandoned-primary-returns` | The abandoned server counted as a successor that the node had missed | One that it has left does not |
 | `tool-failback-by-pause-is-shut-out-if-the-later-primary-refuses-logins` | Another host's refusal hid the need for a pause | That need goes first |
 | `hang-drills-own-node-makes-a-restarted-node-refuse-its-primary` | A drill's node wrote to the shared list | One that starts with a lone host which is new to the list leaves it alone |
+
+## Its second form
+
+That last fix [lost rows](bugs/failover-with-one-host-was-not-noted.md), since a drill's node and one that follows a failover start alike. Only what happens afterwards differs: after a drill, a node still works on the primary.
+So each node now notes each primary, in its own cluster's list alone, with a number that orders all lists. A node whose primary still answers notes it again, unless another node has *moved* away from it.
+That replaces the exception for lone hosts and the writing to other clusters' lists.
+
+Keying the list by the node's `listen` address was rejected on paper: pods share that, and a replacement may have another.
+A drill's node that runs while all others are down still costs a `PAUSE`, if its host then does not answer. Nothing tells that from a failover.

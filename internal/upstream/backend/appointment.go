@@ -13,6 +13,8 @@ type Appointment struct {
 	Started string // "" if the newest process has yet to meet it
 }
 
+func (c *Conn) appointment() Appointment { return Appointment{c.place(), c.server.started} }
+
 // Herald makes an appointment known to the node's other processes.
 type Herald func(context.Context, Appointment) error
 

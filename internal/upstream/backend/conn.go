@@ -59,6 +59,7 @@ type Process struct {
 	server    identity
 	lineage   lineage   // read only from a server that is not the known primary
 	born      time.Time // likewise: when it started, by this machine's clock
+	promoted  time.Time // likewise: see drill.go
 	sealed    bool      // likewise: see seal.go
 	blind     bool      // its login has a value of its own that hides whether the server is read-only
 	cancelKey []byte

@@ -43,6 +43,7 @@ type history struct {
 	of      Appointment // the server
 	began   time.Time   // when it was chosen
 	alive   time.Time   // when it was last known to run
+	wrote   time.Time   // a transaction has ended since
 	kept    position    // a synchronous standby has this much too
 	flushed uint64      // at the latest check
 	rewinds uint64      // how many primaries have lacked what was kept
@@ -104,7 +105,7 @@ func (u *Upstream) sureOfStandby() bool {
 
 // resume takes the first backend of a new primary, and reports whether that has lost commits which any client may have seen.
 func (h *history) resume(c *Conn, synchronous bool) (rewound bool) {
-	next := Appointment{c.place(), c.server.started}
+	next := c.appointment()
 	forked := h.of.Timeline != 0 && next.Timeline != 0 && next.Timeline != h.of.Timeline
 	h.unmeasured = h.doubt == 0 && (c.resumed == resumption{} || h.kept == position{})
 	switch since := Moment(1); {
@@ -169,6 +170,9 @@ func (u *Upstream) followHistory(ctx context.Context, c *Conn) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if h := &u.history; err == nil && c.Generation == u.Generation() && moment > h.latest.before {
+		if h.snapshot != "" && h.snapshot != rows[0][3] {
+			h.wrote = h.alive
+		}
 		h.alive = began
 		h.advance(now, rows[0][2] == "t" && rows[0][3] != h.snapshot)
 		h.pass(milestone{now.lsn, moment}, rows[0][3])

@@ -58,6 +58,8 @@ var errPooler = errors.New("it is a connection pooler, not PostgreSQL: the proce
 // ErrNotPrimary means that a server takes no writes, or does not answer in time.
 var ErrNotPrimary = errors.New("not a working primary")
 
+var errInRecovery = fmt.Errorf("%w: it is a standby", ErrNotPrimary)
+
 var errShape = errors.New("unexpected answer to the proxy's own query")
 
 func (c *Conn) inspect(t *target, startup Startup, withValues, keepsState bool) error {
@@ -128,7 +130,7 @@ func (t *target) judge(rows [][]string) error {
 	case t.standby:
 		return notStandby{}
 	case rows[0][0] == "t":
-		return fmt.Errorf("%w: it is a standby", ErrNotPrimary)
+		return errInRecovery
 	case rows[0][1] == "t" && len(t.hosts) > 1:
 		return fmt.Errorf("%w: it is read-only", ErrNotPrimary)
 	}

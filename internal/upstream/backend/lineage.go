@@ -46,7 +46,8 @@ func (u *Upstream) place() Place {
 }
 
 const (
-	systemSQL = alike + "SELECT system_identifier FROM pg_catalog.pg_control_system()"
+	// systemSQL also gives the least age of the control file, whose time is in whole seconds.
+	systemSQL = alike + "SELECT system_identifier, date_part('epoch', now() - pg_control_last_modified)::numeric - 1 FROM pg_catalog.pg_control_system()"
 
 	// timelineSQL takes the timeline from the name of the WAL file, since the control file has it only after a checkpoint.
 	// It also gives the seconds since the server's start.
@@ -74,9 +75,10 @@ func (c *Conn) readRow(sql string, columns int) ([]string, error) {
 }
 
 func (c *Conn) readLineage() error {
-	row, err := c.readRow(systemSQL, 1)
+	row, err := c.readRow(systemSQL, 2)
 	if row != nil {
 		c.lineage.system = row[0]
+		c.promoted, err = secondsAgo(row[1])
 	}
 	if err != nil {
 		return err
@@ -84,11 +86,15 @@ func (c *Conn) readLineage() error {
 	if row, err = c.readRow(timelineSQL, 2); row == nil {
 		return err
 	}
-	uptime, err := time.ParseDuration(row[1] + "s")
-	if c.born = time.Now().Add(-uptime); err == nil {
+	if c.born, err = secondsAgo(row[1]); err == nil {
 		c.lineage.timeline, err = strconv.ParseUint(row[0], 16, 32)
 	}
 	return err
+}
+
+func secondsAgo(seconds string) (time.Time, error) {
+	age, err := time.ParseDuration(seconds + "s")
+	return time.Now().Add(-age), err
 }
 
 // checkLineage refuses an old primary that has come back. Rows stored there would be lost with it.
@@ -108,6 +114,7 @@ func (u *Upstream) checkLineage(c *Conn, own bool) error {
 	if err := c.readLineage(); err != nil {
 		return err
 	}
+	u.datePromotion(c)
 	if err := c.readResumed(); err != nil {
 		return err
 	}

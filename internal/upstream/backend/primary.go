@@ -157,7 +157,7 @@ func (u *Upstream) enrol(ctx context.Context, c *Conn, hostIndex int, began uint
 			c.lineage.timeline = 0
 		}
 		if u.Generation() == began {
-			next := Appointment{c.place(), c.server.started}
+			next := c.appointment()
 			if err = u.announce(ctx, next); err == nil {
 				u.enter(next)
 			}

@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/conninfo"
 )
@@ -35,8 +39,16 @@ func (r register) path(system string) string {
 	return filepath.Join(string(r), "primaries-"+url.PathEscape(system)+".json")
 }
 
+// entry is one primary in such a list.
+type entry struct {
+	Appointment
+	Turn  uint64 `json:",omitempty"` // orders the entries of all lists; an older version wrote none
+	First bool   `json:",omitempty"` // a node has started there, and none has moved there
+	Seal  lots   `json:",omitzero"`
+}
+
 // registered returns a cluster's list. One that cannot be read is as none.
-func (u *Upstream) registered(system string) (primaries []Appointment) {
+func (u *Upstream) registered(system string) (primaries []entry) {
 	if u.register == "" || system == "" {
 		return nil
 	}
@@ -46,62 +58,116 @@ func (u *Upstream) registered(system string) (primaries []Appointment) {
 	}
 	if err == nil {
 		return primaries
-	} else if !errors.Is(err, fs.ErrNotExist) && len(u.target.Load().hosts) > 1 {
+	} else if !errors.Is(err, fs.ErrNotExist) && len(u.target.Load().hosts) > 1 && u.Generation() == 0 {
 		u.log.Warn("cannot read which primaries this node has used", "error", err)
 	}
 	return nil
 }
 
-// outdated reports whether a node that has met no primary since its start had left c's server before that.
-// If all other hosts say that they take no writes, or the later primary is off the list, the operator has gone back.
+// entries returns those of all lists, with the latest last. Of those with no turn, only one list's have an order.
+func (u *Upstream) entries(system string) (all []entry) {
+	for _, other := range u.register.systems() {
+		all = append(all, slices.DeleteFunc(u.registered(other), func(e entry) bool { return e.Turn == 0 && other != system })...)
+	}
+	slices.SortStableFunc(all, func(a, b entry) int { return cmp.Compare(a.Turn, b.Turn) })
+	return all
+}
+
+func (e entry) is(a Appointment) bool { return e.Place == a.Place || e.Started == a.Started }
+
+// followers returns the primaries that were used after a: those promoted since, under whatever address, and those at the other hosts.
+// If a is not known to have been left, they are the used ones of its timeline.
+func (u *Upstream) followers(a Appointment) (later []entry, left bool) {
+	for _, e := range u.entries(a.System) {
+		switch {
+		case e.is(a):
+			later, left = nil, true
+		case e.Address == a.Address:
+			later = nil
+		case e.lineage().succeeds(a.lineage()):
+			later, left = append(later, e), true
+		case u.Lists(e.Address) && (left || e.lineage() == a.lineage()):
+			later = append(later, e)
+		}
+	}
+	return later, left && len(later) > 0
+}
+
+// outdated reports whether a node that has met no primary since its start had left c's server before that, or used its rival.
+// If all other hosts say that they take no writes, the operator has gone back.
 func (u *Upstream) outdated(c *Conn, answers []answer) bool {
-	primaries := u.listed(c.lineage.system)
-	if len(primaries) == 0 {
-		return false
-	}
-	last := primaries[len(primaries)-1]
-	if last.Address == c.server.address || last.Started == c.server.started || c.lineage.succeeds(last.lineage()) {
-		return false
-	}
-	left := last.lineage().succeeds(c.lineage) || slices.ContainsFunc(primaries, func(p Appointment) bool { return p.Place == c.place() })
-	return slices.ContainsFunc(answers, func(a answer) bool {
-		return left && !a.tells() || a.conn != nil && a.conn.place() == last.Place && a.conn.server.started != c.server.started
+	later, left := u.followers(c.appointment())
+	return len(later) > 0 && !c.sealed && slices.ContainsFunc(answers, func(a answer) bool {
+		return left && !a.tells() || a.conn != nil && later[len(later)-1].is(a.conn.appointment()) && a.conn.server.started != c.server.started
 	})
 }
 
-// enter adds a new primary to the lists of its cluster, and of those that the node has left for it or had met at its hosts.
+// enter notes a new primary. At the first, the lists fill the node's memory of those that it has left.
 func (u *Upstream) enter(next Appointment) {
-	earlier, several := u.listed(next.System), len(u.target.Load().hosts) > 1
+	earlier := u.entries(next.System)
 	u.mu.Lock()
-	systems, follows := append([]string{next.System, u.lineage.system}, u.left...), u.appointed != nil
-	for _, p := range earlier {
-		if u.primary == (identity{}) && p.Address != next.Address && p.Started != next.Started {
-			u.former = append(u.former, p.Place)
+	moves := u.primary != identity{} && u.place() != next.Place
+	for _, e := range earlier {
+		if u.primary == (identity{}) && u.Lists(e.Address) && e.Address != next.Address && e.Started != next.Started {
+			u.former = append(u.former, e.Place)
 		}
 	}
-	// A node that starts with one host that is new to the list may be a drill's, beside others that share the folder.
-	aside := !several && u.primary == (identity{}) && len(earlier) == 0
-	if u.mu.Unlock(); u.register == "" || follows || aside && len(u.registered(next.System)) > 0 {
+	u.mu.Unlock()
+	u.note(next, moves, lots{})
+}
+
+// Reassert makes a primary that still works the latest again, if other nodes that share the folder have only started elsewhere, as for a drill.
+func (u *Upstream) Reassert() {
+	u.mu.Lock()
+	present, seal := Appointment{u.place(), u.primary.started}, u.presentSeal()
+	u.mu.Unlock()
+	t := u.target.Load()
+	h, listed := t.hostAt(present.Address)
+	if later, left := u.followers(present); !listed || !left || slices.ContainsFunc(later, func(e entry) bool { return !e.First }) {
 		return
 	}
-	if several {
-		systems = append(systems, slices.DeleteFunc(u.register.systems(), func(system string) bool { return len(u.listed(system)) == 0 })...)
+	ctx, cancel := context.WithTimeout(context.Background(), u.config.ConnectTimeout)
+	defer cancel()
+	c, err := u.dialHost(ctx, t, h, t.own, Own, Settings{})
+	if err != nil {
+		return
 	}
-	slices.Sort(systems)
-	for _, system := range slices.Compact(systems) {
-		if system == "" {
-			continue
-		}
-		primaries := slices.DeleteFunc(u.registered(system), func(p Appointment) bool { return p.Place == next.Place || p.Started == next.Started })
-		if err := u.register.write(system, append(primaries, next), several); err != nil && several {
-			u.log.Warn("cannot note the primary on disk, so a restart of the node may lead to an old one; set XDG_STATE_HOME to a folder that it may write", "error", err)
-		}
+	c.Quit()
+	u.electing.Lock()
+	defer u.electing.Unlock()
+	if u.knows(c) {
+		u.note(present, false, seal)
 	}
 }
 
-// listed is registered for this upstream's hosts. Copies of a cluster share its list.
-func (u *Upstream) listed(system string) []Appointment {
-	return slices.DeleteFunc(u.registered(system), func(p Appointment) bool { return !u.Lists(p.Address) })
+// note puts a primary at the end of its cluster's list.
+func (u *Upstream) note(a Appointment, moved bool, seal lots) {
+	u.mu.Lock()
+	follows := u.appointed != nil
+	if u.mu.Unlock(); u.register == "" || follows || a.System == "" {
+		return
+	}
+	defer u.register.lock()()
+	next, several := entry{a, 1, !moved, seal}, len(u.target.Load().hosts) > 1
+	news := false // a node with one host waits for the disk only if there is something to lose
+	for _, e := range u.entries(a.System) {
+		next.Turn, next.First = e.Turn+1, next.First && (e.First || !e.is(a))
+		news = news || !e.is(a)
+	}
+	primaries := slices.DeleteFunc(u.registered(a.System), func(e entry) bool { return e.is(a) })
+	if err := u.register.write(a.System, append(primaries, next), several || news); err != nil && several {
+		u.log.Warn("cannot note the primary on disk, so a restart of the node may lead to an old one; set XDG_STATE_HOME to a folder that it may write", "error", err)
+	}
+}
+
+// noteSeal adds a seal to its primary's entry, and leaves the order alone.
+func (u *Upstream) noteSeal(a Appointment, seal lots) {
+	defer u.register.lock()()
+	primaries := u.registered(a.System)
+	if i := slices.IndexFunc(primaries, func(e entry) bool { return e.Appointment == a }); i >= 0 {
+		primaries[i].Seal = seal
+		_ = u.register.write(a.System, primaries, true) // without it, a return needs a pause
+	}
 }
 
 // systems returns the clusters that have a list.
@@ -115,6 +181,16 @@ func (r register) systems() (all []string) {
 	return all
 }
 
+// lock keeps other writers out, if the folder allows. It does not wait long for one that may have been stopped.
+func (r register) lock() (unlock func()) {
+	const tries, pause = 200, 5 * time.Millisecond
+	folder, err := os.Open(string(r))
+	for n := 0; err == nil && n < tries && errors.Is(syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK); n++ {
+		time.Sleep(pause)
+	}
+	return func() { _ = folder.Close() } // it may be nil
+}
+
 // create returns a new file that only this user may read.
 func (r register) create() (*os.File, error) {
 	if err := os.MkdirAll(string(r), 0o700); err != nil {
@@ -123,7 +199,7 @@ func (r register) create() (*os.File, error) {
 	return os.CreateTemp(string(r), "")
 }
 
-func (r register) write(system string, primaries []Appointment, durably bool) error {
+func (r register) write(system string, primaries []entry, durably bool) error {
 	sync := (*os.File).Sync
 	if !durably {
 		sync = func(*os.File) error { return nil }

@@ -21,7 +21,7 @@ func TestStoredFilesAreRead(t *testing.T) {
 		}
 	}
 	u := &Upstream{register: register(folder), lineage: lineage{system: "77"}}
-	primaries := []Appointment{{Place{"db1:5432", "77", 1}, "10.5"}, {Place{"db2:5432", "77", 2}, "20.5"}}
+	primaries := []entry{{Appointment: Appointment{Place{"db1:5432", "77", 1}, "10.5"}}, {Appointment: Appointment{Place{"db2:5432", "77", 2}, "20.5"}}}
 	rosters := map[string][]Key{filepath.Join(folder, "backends-77-123"): {{4711, []byte{1, 2, 3, 4}}}}
 	if diff := cmp.Diff(primaries, u.registered("77")) + cmp.Diff(rosters, u.DeadRosters()); diff != "" {
 		t.Error(diff)

@@ -12,10 +12,11 @@ import (
 
 // DialOptions are the particulars of one dial.
 type DialOptions struct {
-	Params  Settings // further startup parameters
-	MayMove bool     // the operator allows the node to leave its cluster for another
-	Patient bool     // it is for connected clients, who wait out a failover
-	visits  bool
+	Params   Settings  // further startup parameters
+	MayMove  bool      // the operator allows the node to leave its cluster for another
+	PausedAt time.Time // since when
+	Patient  bool      // it is for connected clients, who wait out a failover
+	visits   bool
 }
 
 // Dial logs in to the primary, with the login's present defaults.
@@ -62,7 +63,7 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 	s := search{
 		DialOptions: options, kind: kind, primary: u.primary, home: u.lineage, first: u.first,
 		inherited: u.inherited, follows: u.appointed != nil, listed: u.Lists(u.primary.address),
-		former: u.former, rivals: u.rivals, kept: u.history.kept, alive: u.history.alive,
+		former: u.former, rivals: u.rivals, kept: u.history.kept, alive: u.history.alive, wrote: u.history.wrote,
 	}
 	generation, split := u.Generation(), u.split
 	u.mu.Unlock()
@@ -70,7 +71,11 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 		return nil, split
 	}
 	answers := u.ask(ctx, &s, login)
+	s.awaited = time.Since(s.alive) < u.config.ConnectTimeout
 	for _, a := range answers {
+		if s.atPrimary(a) {
+			s.awaited, s.steppedDown = a.conn != nil || s.awaited && !a.tells(), errors.Is(a.err, errInRecovery)
+		}
 		if a.conn != nil && s.primary == (identity{}) && u.outdated(a.conn, answers) {
 			s.outdated = append(s.outdated, a.address)
 		}
@@ -129,7 +134,9 @@ type search struct {
 	outdated           []string // the addresses that the register speaks against
 	rivals             Rivals
 	kept               position
-	alive              time.Time
+	alive, wrote       time.Time
+	awaited            bool // the primary is back, or has only just failed
+	steppedDown        bool // it is a standby now
 }
 
 // answer is what came of a login at one host.
@@ -186,9 +193,19 @@ func (u *Upstream) ask(ctx context.Context, s *search, login Login) (answers []a
 			stop()
 		}
 	}
+	// One broken login does not show that the primary has failed.
+	if i := slices.IndexFunc(answers, s.atPrimary); i >= 0 && ctx.Err() == nil && answers[i].broke() && slices.ContainsFunc(answers, s.isSuccessor) {
+		answers[i] = try(ctx, answers[i].index)
+	}
 	turn := func(a answer) int { return (a.index + len(t.hosts) - first) % len(t.hosts) }
 	slices.SortFunc(answers, func(a, b answer) int { return turn(a) - turn(b) })
 	return answers
+}
+
+// broke reports whether the login failed at once, and with no word from the server.
+func (a answer) broke() bool {
+	_, late := errors.AsType[*Unanswered](a.err)
+	return !a.tells() && !late && !isRefusal(a.err) && !isTimeout(a.err)
 }
 
 func (s *search) atPrimary(a answer) bool { return a.address == s.primary.address }
@@ -262,7 +279,9 @@ func (s *search) objection(a answer) error {
 	case s.atPrimary(a), c.server.started == s.primary.started:
 	case !s.atHome(a) && s.listed && (slices.Contains(s.rivals.Writable, a.address) || slices.Contains(s.rivals.Late, a.address) && c.born.Before(s.alive)):
 		return errRival
-	case !s.atHome(a), c.lineage.timeline == 0, c.lineage.timeline > s.home.timeline:
+	case !s.atHome(a), c.lineage.timeline == 0:
+	case c.lineage.timeline > s.home.timeline:
+		return s.doubtsPromotion(c)
 	case !s.MayMove && !c.sealed && slices.Contains(s.former, c.place()):
 		return errFormer
 	case s.listed && (c.lineage.timeline < s.home.timeline || c.born.Before(s.alive) || c.resumed.lacks(s.kept)):

@@ -19,7 +19,7 @@ const (
 func (u *Upstream) SeekSuccessor(ctx context.Context) (moved bool) {
 	t := u.target.Load()
 	u.mu.Lock()
-	primary, generation, kept := u.primary, u.Generation(), u.history.kept
+	primary, generation, kept, alive := u.primary, u.Generation(), u.history.kept, u.history.alive
 	u.mu.Unlock()
 	old, listed := t.hostAt(primary.address)
 	if !listed || kept == (position{}) {
@@ -39,7 +39,7 @@ func (u *Upstream) SeekSuccessor(ctx context.Context) (moved bool) {
 				return
 			}
 			defer c.Quit()
-			if u.succeeds(c) && c.resumed.lsn >= kept.lsn && (h.address == old.address || !u.answers(ctx, t, old)) {
+			if u.succeeds(c) && !c.promotedBefore(alive) && c.resumed.lsn >= kept.lsn && (h.address == old.address || !u.answers(ctx, t, old)) {
 				once.Do(func() {
 					_, err := u.enrol(ctx, c, i, generation)
 					moved = err == nil

@@ -63,6 +63,7 @@ type Upstream struct {
 
 	blindToLoss sync.Once // for a warning
 	dead        sync.Map  // the addresses whose latest dial has timed out
+	promotions  sync.Map  // see datePromotion
 	herald      Herald
 	register    register
 	electing    sync.Mutex // held from the announcement of a new primary to its enrolment

@@ -36,7 +36,8 @@ type dial struct {
 	roleHash string // the group's, when it began
 	renamed  bool   // the role of assumed is still there, under another name
 
-	generation uint64 // the pool's, when it began
+	generation uint64    // the pool's, when it began
+	pausedAt   time.Time // likewise
 }
 
 // open dials for r. The dial outlives a caller that gives up, and its backend is then left idle.
@@ -59,7 +60,7 @@ func (p *Pool) open(r *request, m move, now time.Time) {
 		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, cold: true, since: now, dialled: now}, victim: victim,
 		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
 		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0, probes: m.probes,
-		generation: p.generation, paused: p.paused || p.redirected, roleHash: g.roleHash,
+		generation: p.generation, paused: p.paused || p.redirected, pausedAt: p.pausedAt, roleHash: g.roleHash,
 	}
 	if r.fresh {
 		d.login.Secret, d.login.KeepsState = r.secret, q.class == Session
@@ -81,7 +82,7 @@ func (p *Pool) run(d *dial) {
 	if d.victim != nil {
 		d.victim.conn.Quit()
 	}
-	options := backend.DialOptions{Params: d.params, MayMove: d.paused, Patient: !d.request.fresh || d.request.gentle && d.request.queue.defaults != nil}
+	options := backend.DialOptions{Params: d.params, MayMove: d.paused, PausedAt: d.pausedAt, Patient: !d.request.fresh || d.request.gentle && d.request.queue.defaults != nil}
 	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, options)
 	if p.kinMakeRoom(d.slot.group.key, err) {
 		conn, err = p.upstream.DialWith(p.ctx, d.login, d.slot.kind, options)

@@ -196,13 +196,21 @@ func (m *Monitor) seekSuccessor(ctx context.Context) {
 	}
 }
 
+func (m *Monitor) reassert() {
+	if !m.node.Down() {
+		m.upstream.Reassert()
+	}
+}
+
 // scout is apart from the checks, which a host that does not answer would hold up.
 func (m *Monitor) scout(ctx context.Context) {
+	defer m.reassert()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(scoutInterval):
+			m.reassert()
 			m.upstream.Scout(ctx, m.node.Moved)
 			if m.node.Paused() {
 				m.Survey(ctx)
