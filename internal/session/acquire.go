@@ -104,11 +104,15 @@ func (s *session) acquire(n need) *wire.Error {
 		l.executeOwn(lease.Commit, ahead)
 		l.leftovers = l.leftovers[:0]
 	}
+	portal := ownName
+	if s.beginBound {
+		portal = nil
+	}
 	if strings.EqualFold(strings.TrimSuffix(s.begin, ";"), lease.Begin.SQL) && l.sharing == shared {
-		l.bindAndExecute(ownName, l.prepareOwn(lease.Begin, ahead), ahead, nil) // the unnamed portal would stay
+		l.bindAndExecute(portal, l.prepareOwn(lease.Begin, ahead), ahead, nil)
 		l.close(wire.KindPortal, ownName, ahead)
 	} else if s.begin != "" {
-		l.runAs(s.begin, ahead)
+		l.runIn(portal, s.begin, ahead)
 	}
 	if s.begin != "" {
 		for _, sql := range s.savepoints {

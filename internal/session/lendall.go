@@ -26,7 +26,7 @@ func (s *session) lendAll() error {
 	}
 	for name, st := range s.statements.Named {
 		if s.statements.Copy(st) == prepared.Runnable && !l.reach.Kinds.Has(plain.ReadsStatements) ||
-			s.statements.Copy(st) >= prepared.Unchecked && (st.Source == nil || st.Frozen || slices.Contains(l.lent, name)) {
+			s.statements.Copy(st) >= prepared.Unchecked && (st.Source == nil || st.Frozen() || slices.Contains(l.lent, name)) {
 			continue
 		}
 		lend := func() error { return s.lendAsMade(name, st) }
@@ -120,7 +120,18 @@ func (s *session) lendAsMade(name classify.Name, st *prepared.Statement) error {
 
 // seesStatements reports whether a statement may use prepared statements that its text does not name.
 func (s *session) seesStatements(v *plain.Verdict) bool {
-	return v.Kinds.Has(plain.ReadsStatements) || s.mustOwn(v)
+	return v.Kinds.Has(plain.ReadsStatements) || s.mustOwn(v) || v.Level == plain.Owner && !v.Unread && s.mayExecuteUnseen(v)
+}
+
+// mayExecuteUnseen is for unproved code that shares backends. Its client would be lent all again in each transaction, so not a driver's whole cache.
+func (s *session) mayExecuteUnseen(v *plain.Verdict) bool {
+	const few = 16
+	for _, st := range s.statements.Named {
+		if st.Source != nil || len(s.statements.Named) <= few && v != closedCatalog {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *session) needsAllLent(summary *classify.Summary, v *plain.Verdict) bool {

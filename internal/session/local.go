@@ -31,6 +31,7 @@ type request struct {
 	maxRows           int32
 	closes            int  // how many Closes follow the Execute
 	closesStatement   bool // one is of its statement
+	closesPortal      bool // one is of the unnamed portal
 	syncs             bool
 	continues         bool // another statement follows in place of its Sync; see batch.go
 	returned          bool // its answer has a merged row's values
@@ -143,6 +144,8 @@ func (s *session) closeLocally(body []byte) bool {
 	}
 	if target.Kind == wire.KindStatement {
 		s.statements.Recycle(s.statements.Put(target.Name, nil))
+	} else if len(target.Name) == 0 {
+		s.beginBound = false
 	}
 	s.out = wire.AppendEmpty(s.out, wire.MsgCloseComplete)
 	s.in.Discard(wire.HeaderLen + len(body))
@@ -250,6 +253,7 @@ func (s *session) decode(r *request, parse *wire.Parse, bind *wire.Bind, message
 			ok = target.Decode(body) == nil && (target.Kind == wire.KindPortal ||
 				target.Kind == wire.KindStatement && bytes.Equal(target.Name, bind.Statement))
 			r.closes, r.closesStatement = r.closes+1, r.closesStatement || target.Kind == wire.KindStatement
+			r.closesPortal = r.closesPortal || target.Kind == wire.KindPortal && len(target.Name) == 0
 		default:
 			r.syncs, ok = typ == wire.MsgSync, len(body) == 0
 		}
@@ -301,6 +305,7 @@ func (s *session) finish(r *request) error {
 	for range r.closes {
 		s.out = wire.AppendEmpty(s.out, wire.MsgCloseComplete)
 	}
+	s.beginBound = s.beginBound && !r.closesPortal
 	if r.closesStatement {
 		s.statements.Recycle(s.statements.Put(s.bind.Statement, nil))
 	}

@@ -100,11 +100,22 @@ func (s *session) redate(st *prepared.Statement) {
 		return
 	}
 	now := s.reading()
-	for _, name := range []string{"client_encoding", "standard_conforming_strings"} {
+	for _, name := range lexingSettings {
 		value, _ := st.Parsing.Get(name)
 		now.Parsing = now.Parsing.With(name, value)
 	}
 	st.Reading = now
+}
+
+var lexingSettings = []string{"client_encoding", "standard_conforming_strings"}
+
+// lexesAlike reports whether a statement's text has the same tokens now as at its Parse.
+func (s *session) lexesAlike(st *prepared.Statement) bool {
+	return !slices.ContainsFunc(lexingSettings, func(name string) bool {
+		then, _ := st.Parsing.Get(name)
+		now, _ := s.parsing.Get(name)
+		return then != now
+	})
 }
 
 // isDated reports whether a statement's literals or names would be read differently now than when it was parsed.

@@ -10,7 +10,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // A client's Parse goes to its backend under the client's own name, and is closed when the lease ends. In a later lease
@@ -35,7 +34,7 @@ func (s *session) forwardParse(body []byte) error {
 		}
 	}
 	st := s.statements.Create(p, s.reading())
-	if len(p.Name) > 0 && s.freezeOf(st) == classify.Moment && !s.takePin(plain.Cause{}) {
+	if len(p.Name) > 0 && s.declaresNow(st) && !s.takePin(plain.Cause{}) {
 		return nil
 	}
 	if len(p.Name) == 0 && s.needsLeadUp(st) { // if that fails, a later Bind must not find the statement that st was to replace
@@ -44,7 +43,10 @@ func (s *session) forwardParse(body []byte) error {
 		}
 		s.statements.Put(nil, nil)
 	}
-	if err := s.leadUpToParse(st); err != nil {
+	as := prepared.Ready
+	if s.summaryOf(st).Only() == classify.Execute && !s.bindsNext() { // lending what it names would lock tables, so its use parses it again
+		as = prepared.StandIn
+	} else if err := s.leadUpToParse(st); err != nil {
 		return err
 	}
 	if !s.bindsNext() {
@@ -57,50 +59,12 @@ func (s *session) forwardParse(body []byte) error {
 	name := l.keep(p.Name)
 	l.locks = l.locks || st.Summary.Plannable && (st.Summary.Reads || st.Summary.Writes)
 	l.pass(body, op{typ: wire.MsgParse, stmt: st, name: name, replaced: s.statements.Put(name, st)})
-	if s.setCopy(name, st, prepared.Ready); len(name) > 0 {
+	if s.setCopy(name, st, as); len(name) > 0 {
 		l.named++
 		s.noteFrozen(st)
 	}
 	s.learn(name, st)
 	return nil
-}
-
-func (s *session) freezeOf(st *prepared.Statement) classify.Freeze {
-	if summary := s.summaryOf(st); !summary.Plannable || !summary.Strings {
-		return classify.NoTime
-	}
-	return classify.FreezeOf(st.SQL, s.dialect)
-}
-
-// preparesMoment reports whether a text has the PREPARE of a statement that needs a pin, as no other copy would have its 'now'.
-func (s *session) preparesMoment(text *prepared.Statement) bool {
-	return text.Summary.Strings && slices.ContainsFunc(text.Summary.Commands, func(c classify.Command) bool {
-		return c.Verb == classify.Prepare && classify.FreezeOf(text.SQL[c.Start:c.End], s.dialect) == classify.Moment
-	})
-}
-
-// noteFrozen follows the making of a named statement.
-func (s *session) noteFrozen(st *prepared.Statement) {
-	if st.Frozen = s.freezeOf(st) != classify.NoTime; st.Frozen {
-		s.link.reach.Kinds |= plain.Statements
-	}
-}
-
-// keepFrozen pins the backend for frozen statements. One with 'now' took its pin before it was parsed. For a day, pins must
-// be plenty: drivers keep statements for good, and others cannot do without a pin. If not, it is read again, as the server does after ANALYZE.
-func (s *session) keepFrozen() {
-	if s.holds&carry.Frozen == 0 && !s.link.reach.Kinds.Has(plain.Statements) {
-		return
-	}
-	had := s.holds&carry.Frozen != 0
-	s.holds &^= carry.Frozen
-	for _, st := range s.statements.Named {
-		st.Frozen = st.Frozen && s.statements.Copy(st) == prepared.Ready && s.lease.Count(atOnce()) == nil &&
-			(had || s.freezeOf(st) == classify.Moment || s.m.pool.FewPins(s.client.Login, pool.ConnectionLimits{}))
-		if st.Frozen {
-			s.holds |= carry.Frozen
-		}
-	}
 }
 
 // learn asks for the types that a statement's Parse has just fixed.

@@ -22,12 +22,14 @@ func (s *session) settleStatements() error {
 	if unheard {
 		l.reach.Kinds |= holding
 	}
-	if unheard || s.owns() && l.reach.unproved && len(s.statements.Named) > 0 {
+	if unheard || (s.owns() || s.m.sharesUnproved.Load()) && l.reach.unproved && len(s.statements.Named) > 0 {
 		if err := s.probeStatements(); err != nil {
 			return err
 		}
 	}
-	s.keepFrozen()
+	if err := s.keepFrozen(); err != nil {
+		return err
+	}
 	return s.reclaimStatements()
 }
 
@@ -94,7 +96,7 @@ func (s *session) reclaimStatements() error {
 	}
 	for names := range slices.Chunk(l.lent, 256) {
 		for _, name := range names {
-			if st := s.statements.Named[name]; st != nil && !st.Frozen {
+			if st := s.statements.Named[name]; st != nil && !st.Frozen() {
 				l.close(wire.KindStatement, name.Bytes(), op{hidden: true})
 				s.statements.SetCopy(st, prepared.Absent)
 			}

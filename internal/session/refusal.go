@@ -131,7 +131,7 @@ func (s *session) weighMessage(typ byte, body []byte) {
 func (s *session) keepCounted(name []byte) {
 	st := s.refusal.last
 	if st != nil && s.refusal.lastName == string(name) && s.statements.Get(name) == nil &&
-		s.freezeOf(st) != classify.Moment && s.roomFor(prepared.SizeOf(len(st.SQL), len(st.Declared))) == nil {
+		!s.declaresNow(st) && s.roomFor(prepared.SizeOf(len(st.SQL), len(st.Declared))) == nil {
 		s.statements.Put(name, st)
 	}
 }

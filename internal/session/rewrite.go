@@ -77,6 +77,8 @@ func (s *session) rewrite(st *prepared.Statement) ([]byte, *carry.Edited) {
 			addBefore(c, acceptDDL)
 		case c.Verb == classify.Execute && inText[c.Index] != "":
 			addBefore(c, inText[c.Index]+"\n")
+			executed := s.statements.Named[c.Name]
+			e.Trace(string(executed.SQL)+"\n;", executed.Offset)
 		case c.Verb == classify.Execute && renewals[c.Index] != "":
 			addBefore(c, renewals[c.Index])
 		}

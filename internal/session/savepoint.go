@@ -40,6 +40,7 @@ func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 	default:
 		return false
 	}
+	s.beginBound = r.binds
 	s.acknowledge(r, st, noResult)
 	s.appendResult(r, nil, nil, tag)
 	return true

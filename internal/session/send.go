@@ -19,11 +19,14 @@ func newName() string { return "pgcarpool_" + rand.Text() }
 // a name and a portal of its own, since the client may yet use the unnamed ones.
 func (l *link) run(sql string) { l.runAs(sql, op{hidden: true}) }
 
-func (l *link) runAs(sql string, o op) {
+func (l *link) runAs(sql string, o op) { l.runIn(ownName, sql, o) }
+
+// runIn leaves any portal but the proxy's own.
+func (l *link) runIn(portal []byte, sql string, o op) {
 	closing := op{hidden: true, begins: o.begins}
 	l.close(wire.KindStatement, ownName, closing) // which a failure may have left
 	l.parseAs(ownName, []byte(sql), nil, o)
-	l.bindAndExecute(ownName, ownName, o, nil)
+	l.bindAndExecute(portal, ownName, o, nil)
 	l.close(wire.KindPortal, ownName, closing)
 	l.close(wire.KindStatement, ownName, closing)
 }

@@ -81,6 +81,7 @@ type session struct {
 	// The backend, while there is one.
 	lease      lease.Lease
 	begin      string      // the BEGIN that the next backend is owed
+	beginBound bool        // that, or a command behind it, has left the unnamed portal
 	opening    string      // the same, for as long as its transaction lasts
 	savepoints []string    // the commands that were deferred behind it
 	link       *link       // nil in the phases that have no backend

@@ -133,7 +133,7 @@ const makesTables = plain.Temporary | plain.Definitions
 // that may make its tables, or have to come before the transaction's snapshot, which a Parse takes.
 func (s *session) preparesInText(text *classify.Summary, v *plain.Verdict, st *prepared.Statement) bool {
 	matters := kindsOf(v).Has(makesTables) || len(v.Schemas) > 0 || s.tx == wire.TxOpen && !text.Plannable
-	misread := s.isDated(st) || st.Summary.Strings && adjusts(v)
+	misread := s.isDated(st) && !s.lexesAlike(st)
 	return matters && (st.Source != nil || st.Summary.Plannable && st.Desc != nil) && !misread && !s.isRewritten(st) && !text.Has(classify.DeallocateAll, classify.DiscardAll)
 }
 
@@ -187,18 +187,19 @@ func (s *session) parsesAhead(name []byte, st *prepared.Statement, text *classif
 		l.describe(wire.KindStatement, name, op{hidden: true, learns: true, copies: st})
 		return err
 	}
+	rereads := s.isDated(st) || st.Summary.Strings && adjusts(v) // which the server does only if it has lost its tables
 	switch {
-	case st.Desc == nil || len(st.Desc.Fields) == 0 && st.Source != nil:
+	case !rereads && (st.Desc == nil || len(st.Desc.Fields) == 0 && st.Source != nil):
 		return false, nil
 	case s.mayRunApart():
 		err = s.passOnStop(s.apart(try))
 	case s.tx == wire.TxOpen && !l.block.closes() && !text.Early:
 		err = s.passOnStop(s.underSavepoint(try))
 	default:
-		return st.Source == nil, nil
+		return rereads || st.Source == nil, nil
 	}
 	movesPath := len(v.Schemas) > 0 // so another result may be that of another table
-	return l.answer.err == nil && (!movesPath || prepared.SameResult(st.Desc.Fields, l.answer.fields)), err
+	return l.answer.err == nil && (!movesPath || st.Desc == nil || prepared.SameResult(st.Desc.Fields, l.answer.fields)), err
 }
 
 // accountForExecute accounts for a statement that an EXECUTE will run.

@@ -8,5 +8,4 @@ Case: `loss-function-executes-an-empty-stand-in-for-a-prepared-insert`. Found by
 
 **Fix.** Stand-ins are closed ahead of any unproved code. One that the same query needs has a text that fails.
 
-**Still open.** `wrong-shared-unproved-function-misses-its-clients-prepared-statement`: such a call gets an error under `unproved-code=share`, or between two `LOCK`s of one query.
-Lending all under `share` would parse each of a client's statements for every transaction in a hardened database (judged on paper).
+**Since then.** Such a call [also works](shared-code-missed-prepared-statements.md) under `unproved-code=share`. It still gets an error between two `LOCK`s of one query.

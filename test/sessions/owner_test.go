@@ -103,3 +103,17 @@ func TestHarmlessTextsMakeNoOwner(t *testing.T) {
 		s.awaitPins(t, 0)
 	})
 }
+
+func TestSharedUnprovedCodeFindsItsClientsStatements(t *testing.T) {
+	eachQuietStage(t, []string{"--unproved-code", "share"}, func(t *testing.T, s *stage) {
+		for _, prepare := range []string{"Q PREPARE p AS INSERT INTO keyless VALUES ('p')", "P p INSERT INTO keyless VALUES ('p') | S"} {
+			c := s.proxied.Dial(t)
+			expectEnding(t, c.Do(parseMessages(t, prepare)), "", "I")
+			c.MustQuery(t, "SELECT run(reverse('p etucexe'))")
+			expectValues(t, c, "DELETE FROM keyless RETURNING v", "p")
+			c.MustQuery(t, "SELECT run(reverse('p etacollaed'))")
+			expectEnding(t, c.Query("EXECUTE p"), "26000", "I")
+		}
+		s.awaitPins(t, 0)
+	})
+}

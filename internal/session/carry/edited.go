@@ -39,6 +39,12 @@ func (e *Edited) Add(sql string) {
 	e.length += e.count([]byte(sql))
 }
 
+// Trace takes the end of what has been added, which the client had at an offset of an earlier text.
+func (e *Edited) Trace(tail string, offset int) {
+	length := e.count([]byte(tail))
+	e.pieces = append(e.pieces, piece{to: e.length - length, from: offset, length: length})
+}
+
 // CopyTo takes over the original up to a byte offset.
 func (e *Edited) CopyTo(end int) {
 	e.copiedLength += e.repeat(e.copied, end)

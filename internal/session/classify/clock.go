@@ -2,42 +2,57 @@ package classify
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
-// Freeze is what the server fixes of the present time when it parses a text.
-type Freeze uint8
+// DeclaresNow reports whether a text has a 'now' that it declares to be a date or time.
+func DeclaresNow(sql []byte, d sqltext.Dialect) bool {
+	return slices.ContainsFunc(ClockLiterals(sql, d), func(l ClockLiteral) bool { return l.Now && l.typed })
+}
 
-// The kinds of Freeze.
-const (
-	NoTime Freeze = iota
-	Day           // as for 'today', which reads the same until midnight
-	Moment        // 'now'
-)
+// ClockLiteral is a string with a word such as 'today'.
+type ClockLiteral struct {
+	Now bool // the word is 'now'
 
-// FreezeOf looks for clock words that a text declares to be a date or time. Without a type they are more likely plain text.
-func FreezeOf(sql []byte, d sqltext.Dialect) (freeze Freeze) {
+	typed bool // by the text, as a date or time
+	token sqltext.Token
+	value []byte
+}
+
+// ClockLiterals returns those of a text.
+func ClockLiterals(sql []byte, d sqltext.Dialect) (literals []ClockLiteral) {
 	typed := false // by the words before
 	for c := newCursor(sql, d); c.tok.Kind != sqltext.EOF; {
 		value, isString := c.lexer.AppendString(nil, c.tok)
-		before := typed
+		l := ClockLiteral{typed: typed, token: c.tok, value: value}
 		typed = c.atTimeType() || typed && (c.is("with") || c.is("without") || c.is("zone"))
 		if c.advance(); !isString || !sqltext.HasClockWord(value) {
 			continue
 		}
 		if c.take("::") || c.take("as") {
 			c.take("pg_catalog", ".")
-			before = c.atTimeType()
+			l.typed = c.atTimeType()
 		}
-		if before && bytes.Contains(bytes.ToLower(value), []byte("now")) {
-			return Moment
-		} else if before {
-			freeze = Day
-		}
+		l.Now = bytes.Contains(bytes.ToLower(value), []byte("now"))
+		literals = append(literals, l)
 	}
-	return freeze
+	return literals
+}
+
+var clockWord = regexp.MustCompile(`(?i)now|today|tomorrow|yesterday`)
+
+// WithoutClock returns a text in which some of its literals have a word that is no time in place of each clock word.
+func WithoutClock(sql []byte, literals []ClockLiteral) (text []byte) {
+	copied := 0
+	for _, l := range literals {
+		text = append(text, sql[copied:l.token.Start]...)
+		text = append(append(text, ' '), sqltext.QuoteLiteral(clockWord.ReplaceAllString(string(l.value), "xyz"))...)
+		copied = l.token.End
+	}
+	return append(text, sql[copied:]...)
 }
 
 func (c *cursor) atTimeType() bool {

@@ -31,8 +31,8 @@ type Statement struct {
 	Signal     func() // what it does when it has completed, if it stands in for pg_cancel_backend or the like
 	Bound      bool   // a backend has been given a Bind of it
 	OnlyRead   bool   // it was proved to store nothing when it last passed through, so it is not offered for merging
-	Frozen     bool   // the backend's copy has a time that was fixed at its Parse, which no other copy would have
-	Native     bool   // made by PREPARE in this transaction, so that only the backend knows its types
+	Freeze     Freeze
+	Native     bool // made by PREPARE in this transaction, so that only the backend knows its types
 
 	copy  Copy   // valid during lease
 	lease uint64 // see Statements.lease
@@ -48,6 +48,20 @@ type Reading struct {
 	At      plain.Moment
 	Changes uint64 // the prover's count
 }
+
+// Freeze is what the backend's copy has fixed of the time of its Parse, which no other copy would have.
+type Freeze uint8
+
+// The kinds of Freeze.
+const (
+	NoTime  Freeze = iota
+	Untried        // it has a clock word, which may be plain text
+	Day            // as for 'today', which reads the same until midnight
+	Moment         // 'now'
+)
+
+// Frozen reports whether the statement must not be parsed again.
+func (st *Statement) Frozen() bool { return st.Freeze != NoTime }
 
 // Copy says what the client's backend has under a statement's name.
 type Copy uint8

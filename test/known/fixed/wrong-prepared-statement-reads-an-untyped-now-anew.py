@@ -1,6 +1,6 @@
 """A prepared statement has the word 'now' with no type. Directly that is the time of its Parse, and through a node that of each transaction.
 
-So it is for 'today' while pins are scarce. Control: the word has a type.
+Control: the word has a type.
 """
 
 from rig import CONTROL, main, same

@@ -1,0 +1,17 @@
+# An untyped 'now' was read anew
+
+Case: `wrong-prepared-statement-reads-an-untyped-now-anew`. Found by a model comparing a node with a direct connection.
+
+**How it showed.** A prepared `INSERT .. VALUES ('now')` stored each transaction's time. Directly it stores that of its Parse.
+
+**Cause.** Only a text that gave the word a type pinned its backend. The node could not tell any other from plain text or an enum's label.
+
+**Fix.** The server tells. Once the transaction has ended, the statement is parsed with another word in that place. Only the input of a date or time then fails with 22007,
+also inside an array, a range or a domain. Such a `'now'` pins, and a `'today'` takes a spare pin. So does a statement that cannot be tried, as while its table is locked.
+
+**Cost.** A named statement with a clock word in any string costs a Parse or two and a reset, and an error in the server's log if that is a time or a label.
+Clients that keep such a time no longer merge. Past the cap on pins their sessions end with 53300, since the need shows only afterwards.
+
+**Still open.** `wrong-prepared-today-is-read-anew-while-pins-are-scarce`. [A pin for each](prepared-literals-are-read-again.md) refused idle clients for nothing, and a date that is written into the text would outlive the `ANALYZE` that renews it directly.
+
+**Test.** The first script of test/sessions/testdata/reparsed.txt.
