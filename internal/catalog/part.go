@@ -33,7 +33,7 @@ const (
 	Trigger  Kind = "trigger"  // its function's OID, Events, Arguments, Tree, Child and Words; its table's Schema, Name and Integers if there is but one
 	Disabled Kind = "disabled" // as for a Trigger
 	Referrer Kind = "referrer" // the OID and Owner of a table at the other end of a foreign key, Child, and the name of the action's function as Sort
-	Foreign  Kind = "foreign"  // a table's Name, and its wrapper's handler as Sort
+	Foreign  Kind = "foreign"  // a table's Name, and its wrapper's handler's OID, and symbol as Sort
 	Routine  Kind = "function" // Function
 	Type     Kind = "type"     // a Type with the Types inside it, its Calls and its input function's OID, with its file as Name, or the Tree of a default or check
 	Operator Kind = "operator" // its function's OID

@@ -89,7 +89,11 @@ func (s *scanner) create(c cursor) {
 func (s *scanner) makes(c cursor) {
 	c.take("if", "not", "exists")
 	if name := c.takeName(); name != nil && len(s.Makes) < maxNames {
-		include(&s.Makes, name[len(name)-1])
+		last := name[len(name)-1]
+		if hasHole(last) {
+			last = Unknown
+		}
+		include(&s.Makes, last)
 	}
 }
 

@@ -43,6 +43,7 @@ func isKnownExtension(name string) bool { return knownExtension.MatchString(name
 
 // callC takes a function in C at its word, unless more is known. t is nil unless a trigger calls it.
 func (w *walk) callC(f *function, t *trigger) {
+	w.loads.add(f.Library, f.OID)
 	if f.Extension == "postgis" && projecting.MatchString(f.Source) {
 		w.Kinds |= KeepsTypes
 		w.find(catalog.Key{Form: catalog.Projections})
@@ -77,22 +78,35 @@ func (w *walk) keepHistory(t *trigger) (known bool) {
 }
 
 // configurable matches the libraries that have settings, and whose loading is known to change nothing else.
-var configurable = regexp.MustCompile(`^(plpgsql|pg_trgm|vector|isn|postgis(_raster)?-[\d.]+)$`)
+var configurable = regexp.MustCompile(`^(plpgsql|pg_trgm|vector|isn|postgres_fdw|postgis(_raster)?-[\d.]+)$`)
 
 func libraryOf(file string) string { return strings.TrimSuffix(path.Base(file), ".so") }
 
+// libraries has a function of each.
+type libraries map[string]uint32
+
+func (set *libraries) add(file string, function uint32) {
+	if *set == nil {
+		*set = libraries{}
+	}
+	(*set)[libraryOf(file)] = function
+}
+
+// addLibrary is for a mere namesake.
 func (o *object) addLibrary(file string, function uint32) {
-	if library := libraryOf(file); configurable.MatchString(library) {
-		if o.libraries == nil {
-			o.libraries = map[string]uint32{}
-		}
-		o.libraries[library] = function
+	if configurable.MatchString(libraryOf(file)) {
+		o.libraries.add(file, function)
 	}
 }
 
-// Libraries yields those with settings that the statement may load, each with a function that needs it. There may be repeats.
+// Libraries yields those that the statement may load on a backend which others share, each with a function that needs it. There may be repeats.
 func (v *Verdict) Libraries() iter.Seq2[string, uint32] {
 	return func(yield func(string, uint32) bool) {
+		for library, function := range v.loads {
+			if v.Level != Owner && !yield(library, function) {
+				return
+			}
+		}
 		for _, o := range v.objects {
 			for library, function := range o.libraries {
 				if !yield(library, function) {

@@ -22,7 +22,7 @@ type object struct {
 	own       bool // it has something that is neither built in nor a known extension's
 	effects   []effect
 	functions []*function
-	libraries map[string]uint32 // see Verdict.Libraries
+	libraries libraries
 	relations []relation
 	wraps     bool           // it has a type that is made of another, which may be a time
 	types     []uint32       // that its values have
@@ -118,6 +118,7 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 	case catalog.Foreign:
 		if p.Sort == "postgres_fdw_handler" {
 			on(named).Kinds |= Remote
+			o.addLibrary("postgres_fdw", p.OID)
 		} else if p.Sort != "file_fdw_handler" {
 			on(named).refuse("reaches the foreign table "+p.Name+", whose wrapper is not known", Unseen)
 		}
@@ -125,7 +126,9 @@ func (o *object) add(p catalog.Part, on func(use) *facts) {
 		o.functions, o.own = append(o.functions, newFunction(p.Function)), o.own || !p.Function.BuiltIn && !isKnownExtension(p.Function.Extension)
 		o.addLibrary(cmp.Or(p.Function.Library, p.Function.Language), p.Function.OID)
 	case catalog.Type:
-		o.addLibrary(p.Name, p.OID)
+		if p.Name != "" {
+			o.libraries.add(p.Name, p.OID)
+		}
 		o.addType(p, on(typed|coerce), on(declare))
 	case catalog.Operator:
 		on(invoke).refer(catalog.ByOID(p.OID), invoke)

@@ -75,7 +75,7 @@ func (p *Prover) judge(c claim) (*Verdict, []input) {
 	if w.Kinds.Has(DrawsAny) {
 		w.Kinds |= Draws
 	}
-	v := &Verdict{State: w.State, Work: work, Level: w.level(), Cause: cmp.Or(w.cause, w.latent), claim: c, objects: w.reached, path: w.path, missing: w.missing, generation: p.generation.Load()}
+	v := &Verdict{State: w.State, Work: work, Level: w.level(), Cause: cmp.Or(w.cause, w.latent), claim: c, objects: w.reached, path: w.path, loads: w.loads, missing: w.missing, generation: p.generation.Load()}
 	if v.Kinds &^= escapes | miscounts | resumes | queries | varies; len(w.missing) > 0 {
 		v.Unread, v.Level, v.Kinds = true, Owner, v.Kinds|Unseen
 		v.Cause = cmp.Or(w.cause, Cause{Why: "names what has not been looked up"})

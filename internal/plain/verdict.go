@@ -78,7 +78,7 @@ const (
 // Has reports whether any of the given kinds is in k.
 func (k Kinds) Has(some Kinds) bool { return k&some != 0 }
 
-// Unknown stands in a Verdict's Roles or Schemas for one whose name is not known.
+// Unknown stands in a Verdict's Roles, Schemas or Makes for one whose name is not known.
 const Unknown = "\x00"
 
 // State is what statements do to a session. The names of settings are in lower case.
@@ -90,7 +90,7 @@ type State struct {
 	Roles     []string  // taken, for the transaction or the session
 	Schemas   []string  // put on the search path, for either
 	Declares  []string  // the types of variables, which a temporary object of that name would hide
-	Makes     []string  // the temporary objects whose names it spells
+	Makes     []string  // the objects that it spells as temporary
 	Sequences []uint32
 }
 
@@ -165,6 +165,7 @@ type Verdict struct {
 	claim      claim     // what was to be proved
 	objects    []*object // all that it rests on
 	path       []string  // the only schemas in which it has sought some name, or nil
+	loads      libraries // of the functions that it calls
 	missing    []catalog.Key
 	generation uint64
 }

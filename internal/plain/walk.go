@@ -42,6 +42,7 @@ type survey struct {
 	missing []catalog.Key
 	met     map[catalog.Key]bool
 	asked   []input
+	loads   libraries
 	needy   map[*function]bool
 	scans   int // of bodies with their arguments
 	steps   int // of all walks and scans

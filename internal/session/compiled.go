@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -92,14 +93,40 @@ func (s *session) miscompiled(v *plain.Verdict) bool {
 // hidesType reports whether the backend has had a temporary object, or gets one by v, that is named as one of these types,
 // which it has looked up for another client.
 func (s *session) hidesType(v *plain.Verdict, types iter.Seq[string]) bool {
-	if kept, ok := s.link.conn.Compiled.(*compiled); ok {
-		for name := range types {
-			if client := kept.declared[name]; client != 0 && client != s.pid && (kept.made[name] || slices.Contains(v.Makes, name)) {
-				return true
-			}
+	kept, ok := s.link.conn.Compiled.(*compiled)
+	return ok && len(kept.made)+len(v.Makes) > 0 &&
+		slices.ContainsFunc(s.othersTypes(kept, types), func(name string) bool { return kept.made[name] || slices.Contains(v.Makes, name) })
+}
+
+// othersTypes returns those of some types that the backend has looked up for another client.
+func (s *session) othersTypes(kept *compiled, types iter.Seq[string]) (names []string) {
+	for name := range types {
+		if client := kept.declared[name]; client != 0 && client != s.pid {
+			names = append(names, name)
 		}
 	}
-	return false
+	return names
+}
+
+// temporaryTypesSQL takes an array of names.
+const temporaryTypesSQL = `SELECT typname FROM pg_catalog.pg_type
+WHERE typname OPERATOR(pg_catalog.=) ANY (%s::pg_catalog.name[]) AND typnamespace OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()`
+
+// learnMade finds out, ahead of a statement, which of its types are hidden by objects with computed names. The caller must check s.skipping.
+func (s *session) learnMade(v *plain.Verdict) error {
+	kept, ok := s.link.conn.Compiled.(*compiled)
+	if !ok || !kept.made[plain.Unknown] || s.tx == wire.TxFailed {
+		return nil
+	}
+	names := s.othersTypes(kept, slices.Values(v.Declares))
+	if len(names) == 0 {
+		return nil
+	}
+	rows, err := s.askAhead(fmt.Sprintf(temporaryTypesSQL, textArray(names)), s.mayRunApart())
+	for _, row := range rows {
+		kept.made[row[0]] = true
+	}
+	return err
 }
 
 func errHiddenType() *wire.Error {
@@ -130,6 +157,8 @@ func (s *session) compilesAlike(n need) bool {
 		return false
 	case len(kept.types) == 0:
 		return true
+	case (kept.made[plain.Unknown] || slices.Contains(first.Makes, plain.Unknown)) && len(s.othersTypes(kept, maps.Keys(kept.declared))) > 0:
+		return false
 	}
 	since := max(s.loggedIn, s.calls.latestNew, s.catalog.lastChange(), plain.Now()-typesLife)
 	if s.calls.areNew(first) {

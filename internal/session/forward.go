@@ -247,6 +247,11 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 		return nil
 	}
 	v := s.proveAhead(&st.Claim, params)
+	if !summary.Early {
+		if err := s.learnMade(v); err != nil || s.skipping {
+			return err
+		}
+	}
 	if !s.mayRun(v) || s.preparesMoment(st) && !s.takePin(plain.Cause{}) {
 		return nil
 	}

@@ -1,15 +1,13 @@
-# A library's settings were unknown on the next backend
+# A library did not follow its client
 
-Case: `wrong-setting-of-a-loaded-library-is-unknown-on-the-next-backend`. Found by a model following leads.
+Case: `wrong-librarys-setting-is-unknown-on-the-next-backend`. Found by a model that checked the manual's stated limits.
 
-**How it showed.** After a call of `similarity`, `SHOW pg_trgm.similarity_threshold` got 42704, and a `SET` out of range succeeded.
+**How it showed.** After a read of a foreign table, `SHOW postgres_fdw.application_name` got 42704 on the client's next backend.
 
-**Cause.** Nothing recorded which libraries a client had loaded.
+**Cause.** Only five known libraries were loaded again, since a mere namesake of a function counts for those, and loading another could change a backend for all.
 
-**Fix.** A session remembers which of PL/pgSQL, `pg_trgm`, pgvector, `isn` and PostGIS its proofs have met. Each of its backends loads those first, by the validator of functions in C, since `LOAD` needs a superuser.
-We first took any library. But a proof meets namesakes too, and loading an unknown one could install hooks that no client had asked for.
-Any other library, or one that only an operator on built-in types or an index loads, is still missed, and one that another client has loaded is still there, as if it were preloaded.
+**Fix.** Any library follows whose function a proved statement calls, or whose type it names, and so does `postgres_fdw`. Such a statement loads it on a shared backend anyway. What an owner calls does not.
 
-**Cost.** A round trip for each backend and each library, once.
+**Cost.** One query for each library and backend.
 
-**Test.** The case.
+**Test.** `TestCalledLibraryFollowsItsClient`.

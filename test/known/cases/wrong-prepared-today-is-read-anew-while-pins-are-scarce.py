@@ -5,7 +5,9 @@ Control: pins are plenty.
 
 from rig import CONTROL, main, same, until
 
-NEAR_MIDNIGHT = "SELECT to_char((now() AT TIME ZONE 'UTC') + '5 s', '\"X\"HH24:MI:SS')"
+# A zone whose summer time is a day ahead, and begins in five seconds.
+NEAR_MIDNIGHT = """SELECT format('X12Y-12,%s/%s,%s', day, to_char(at, 'HH24:MI:SS'), (day + 100) % 365)
+FROM timezone('X12', now() + '5 s') at, LATERAL (SELECT extract(doy FROM at)::int - 1) d (day)"""
 
 
 def case(site):
