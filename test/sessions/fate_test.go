@@ -85,12 +85,12 @@ func TestLossAheadOfAnUnnamedParseDropsTheOldStatement(t *testing.T) {
 		c.MustQuery(t, "CREATE TABLE brief (); PREPARE q AS SELECT 'doomed' FROM brief")
 		expectEnding(t, c.Do(harness.Extended("INSERT INTO keyless SELECT 'a'")), "", "I")
 		s.behind.Exec(t, "DROP TABLE brief")
-		expectEnding(t, c.Do(parseMessages(t, "P - EXECUTE q | S")), "42P01", "I")
+		expectEnding(t, c.Do(parseMessages(t, "P - EXECUTE q | B | S")), "42P01", "I")
 		expectEnding(t, c.Do(parseMessages(t, "B | E | S")), "26000", "I")
 
 		expectEnding(t, c.Do(harness.Extended("INSERT INTO keyless SELECT 'a'")), "", "I")
 		cutReplies(r, "doomed", 'E', faultlink.Nothing)
-		if replies := c.Do(parseMessages(t, "P - EXECUTE q | S | B | E | S")); replies.Code() != "08001" ||
+		if replies := c.Do(parseMessages(t, "P - EXECUTE q | B | S | B | E | S")); replies.Code() != "08001" ||
 			!strings.Contains(replies.String(), `Code="26000"`) || replies.Lines("CommandComplete") != nil {
 			t.Errorf("got:\n%v", replies)
 		}
