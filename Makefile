@@ -6,7 +6,7 @@ GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2
 # An archive has the manual alone, so its links to the journal and the code become text.
 UNLINK_SOURCE = sed -E -z -i 's,\[([^][]*)\]\((\.\./)?((journal|cmd|internal|scripts|test|\.ci)/[^)]*)\),\1 (in the source: `\3`),g'
 
-.PHONY: build demo soak test test-long test-race test-drivers test-packaging test-known lint dist clean
+.PHONY: build demo soak test test-long test-versions test-race test-drivers test-packaging test-known lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/ ./cmd/...
@@ -25,8 +25,13 @@ LONG = ^($(shell grep -v '^\#' test/long.txt | xargs | tr ' ' '|'))$$
 test:
 	$(GO_TEST) -skip '$(LONG)' ./...
 
+# The longest package goes first.
 test-long:
-	$(GO_TEST) -run '$(LONG)' ./...
+	$(GO_TEST) -run '$(LONG)' ./test/merging ./...
+
+# The tests of merging for further servers: fewer seeds, no pairs of cases, and no PostGIS.
+test-versions:
+	$(GO_TEST) -skip 'InPairs$$|^TestPostGIS$$|^TestExtensionsNotices' ./test/merging -schemas 15
 
 # Needs a C compiler. A node that finds a race goes on, and leaves a report.
 RACE = $(CURDIR)/bin/race

@@ -2,6 +2,7 @@ package merging
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -44,6 +45,10 @@ const (
 
 func newStage(t *testing.T, pg *harness.Postgres, schema []string, proxyArgs ...string) *stage {
 	t.Helper()
+	if usesICU.MatchString(strings.Join(schema, ";")) && pg.Install != harness.Installs(t)[0] && // the newest must have it
+		pg.Admin().Value(t, "SELECT count(*) FROM pg_collation WHERE collprovider = 'i'") == "0" {
+		t.Skip("this server was built without ICU")
+	}
 	rolesMu.Lock()
 	err := pg.Exec(t.Context(), createRoles)
 	rolesMu.Unlock()
@@ -57,6 +62,8 @@ func newStage(t *testing.T, pg *harness.Postgres, schema []string, proxyArgs ...
 	s.tables.save(t)
 	return s
 }
+
+var usesICU = regexp.MustCompile(`-x-icu|provider = icu`)
 
 // bareStage only puts a proxy in front of a database.
 func bareStage(t *testing.T, db harness.Target, proxyArgs ...string) *stage {
