@@ -13,6 +13,7 @@ import (
 const (
 	signalTopic = "signal-"
 	yieldTopic  = "yield-"
+	secretTopic = "secret-"
 )
 
 // signalRequest only finds its client, if it neither cancels nor kills.
@@ -43,6 +44,11 @@ func (u *upstream) joinKin(p *upgrade.Process, all []*upstream) {
 	u.pool.SetKin(func(ctx context.Context, plea pool.Plea) bool {
 		return slices.Contains(askKin[bool](ctx, p, yieldTopic+u.name, plea), true)
 	})
+	upgrade.Handle(p, secretTopic+u.name, func(_ context.Context, a pool.Accepted) (struct{}, error) {
+		u.pool.Hear(a)
+		return struct{}{}, nil
+	})
+	u.pool.SetHerald(func(ctx context.Context, a pool.Accepted) { askKin[struct{}](ctx, p, secretTopic+u.name, a) })
 	upgrade.Handle(p, signalTopic+u.name, u.takeSignal)
 	u.sessions.Kin = func(ctx context.Context, pid uint32) (target *session.Target, instances []string) {
 		target, instances = u.target(pid), u.instances()

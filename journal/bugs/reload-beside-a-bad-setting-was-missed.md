@@ -1,17 +1,16 @@
 # A reload of pg_hba.conf was missed beside a bad setting
 
-Case: `leak-pg-hba-reload-is-missed-beside-a-bad-setting`. Found by a model testing logins.
+Cases: `leak-pg-hba-reload-is-missed-beside-a-bad-setting`, `leak-unprivileged-node-misses-a-pg-hba-reload-beside-a-bad-setting`. Found by a model testing logins.
 
 **How it showed.** A role that the server now rejected got in for up to `login-cache`.
 
 **Cause.** With an error in postgresql.conf, a reload applies pg_hba.conf but leaves `pg_conf_load_time()` as it was.
 
-**Fix.** A login's stamp asks whether the file has such an error. While it has, no trial login is remembered.
+**First fix, now removed.** Each stamp asked `pg_show_all_file_settings()` for such an error. Only a superuser may, and no login was remembered while the file had one.
 
-**Cost.** 0.6 ms of the server's time for each stamp, measured once on 15. Logins that arrive together share one.
-While the file has an error, each login opens a backend, even before any reload, which nothing shows. A model testing this reported a third of the throughput for a role with a connection limit.
+**Fix.** Every backend tries the reload before its next statement, and reports the error at the level `DEBUG2`, which any role may ask for. The node's own backends do, and each such report outdates all trial logins.
+A backend that opened after the reload reports nothing. So a stamp from one that is younger than the stamp before outdates them too. That doubled the trials of a cold storm of logins, so a stamp waits up to a second for an older backend that is busy.
 
-**What remains.** Only a superuser may ask, unless the right is granted: `leak-unprivileged-node-misses-a-pg-hba-reload-beside-a-bad-setting`. We found nothing else that such a reload changes in a backend.
-The only other fix is a new backend for each login, on every node that is set up as the manual advises. That was judged worse than five seconds' delay after a slip.
+**Cost.** One more trial for each login after such a change of backend, and two short notices with each of the node's own queries.
 
-**Test.** The case, in test/known/fixed.
+**Test.** The cases.

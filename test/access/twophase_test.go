@@ -24,6 +24,7 @@ func TestPreparedTransactionEndsWhoeverWaitsForIt(t *testing.T) {
 			t.Parallel()
 			s := newSite(t, localpg.Options{Settings: map[string]string{"max_prepared_transactions": "1"}})
 			s.exec(t, "CREATE TABLE account (id int PRIMARY KEY, n int); INSERT INTO account VALUES (1, 0); GRANT ALL ON account TO app; CREATE ROLE probe LOGIN PASSWORD 'first'")
+			s.exec(t, "CREATE ROLE stranger LOGIN PASSWORD 'first' IN ROLE app")
 			proxy := harness.StartProxy(t, s.URL, append(c.args, "--max-backends", "8", "--backend-wait", "10m", "--park-timeout", "10m")...)
 			app, other := s.app.Via(proxy.Addr), map[string]harness.Target{"app": s.app, "postgres": s.admin}[c.role].Via(proxy.Addr)
 			owner, updaters, others := app.Dial(t), dialMany(t, app, 10), dialMany(t, other, 10)
@@ -47,10 +48,13 @@ func TestPreparedTransactionEndsWhoeverWaitsForIt(t *testing.T) {
 			}
 			wait(updaters, update, "app")
 			if c.sql != "" {
-				stranger := s.admin.Via(proxy.Addr).Dial(t) // it takes the spare place, which app's own inserts may not
-				harness.Must(t, stranger.Send(harness.Query(update)))
+				// They take the places that are kept for other roles, which app's own inserts may not.
+				strangers := []*harness.Client{s.admin.Via(proxy.Addr).Dial(t), s.app.As("stranger", "first").Via(proxy.Addr).Dial(t)}
+				for _, stranger := range strangers {
+					harness.Must(t, stranger.Send(harness.Query(update)))
+				}
 				wait(others, c.sql, "probe")
-				others = append(others, stranger)
+				others = append(others, strangers...)
 			} else {
 				others = nil
 			}

@@ -51,6 +51,17 @@ func (Secret) String() string { return "[secret]" }
 
 func (s Secret) GoString() string { return s.String() }
 
+// Export returns the secret in the clear, for Import in another process of the node.
+func (s Secret) Export() []byte { return append([]byte{byte(s.form)}, s.value...) }
+
+// Import undoes Export.
+func Import(exported []byte) Secret {
+	if len(exported) == 0 {
+		return Secret{}
+	}
+	return Secret{form(exported[0]), string(exported[1:])}
+}
+
 // Text returns the password itself.
 func (s Secret) Text() (string, error) {
 	if s.form != formText {

@@ -55,6 +55,9 @@ type Process struct {
 
 	// NoteLoaded takes a value of LoadedSQL, so that the node learns of a reload. The pool sets it.
 	NoteLoaded func(int64)
+	// NoteBadReload is called, if set, when a reload has met an error in postgresql.conf. LoadedSQL may then stay as it
+	// was, though pg_hba.conf is applied. Only a debugging message ahead of the next reply shows it.
+	NoteBadReload func()
 
 	server    identity
 	lineage   lineage   // read only from a server that is not the known primary
@@ -141,13 +144,16 @@ func (c *Conn) next() (typ byte, body []byte, err error) {
 // Next returns the next message, and records it if it is a ParameterStatus.
 func (c *Conn) Next() (typ byte, body []byte, err error) {
 	typ, body, err = c.next()
-	if typ == wire.MsgParameterStatus && err == nil {
+	switch {
+	case typ == wire.MsgParameterStatus && err == nil:
 		if c.record(body); c.target.Load().standby && c.Version != 0 && c.Param("in_hot_standby") == "off" {
 			c.Close()
 			return typ, nil, notStandby{}
 		}
-	} else if typ == wire.MsgErrorResponse && bytes.Contains(body, []byte("\x00C57P01\x00")) {
+	case typ == wire.MsgErrorResponse && bytes.Contains(body, []byte("\x00C57P01\x00")):
 		c.terminated.Store(true)
+	case typ == wire.MsgNoticeResponse && c.NoteBadReload != nil && bytes.Contains(body, []byte("\x00CF0000\x00")):
+		c.NoteBadReload()
 	}
 	return typ, body, err
 }

@@ -83,6 +83,7 @@ func ownSettings(version int) (s Settings) {
 		settingTimeout: "0", "lock_timeout": "0", settingIdle: "0", "idle_in_transaction_session_timeout": "0",
 		"client_encoding": "SQL_ASCII", "standard_conforming_strings": "on", "array_nulls": "on", "transform_null_equals": "off",
 		"quote_all_identifiers": "off", "bytea_output": "hex", "extra_float_digits": "1", "datestyle": "ISO, MDY", "intervalstyle": "postgres",
+		"client_min_messages": "debug2", // see NoteBadReload
 	} {
 		s = s.With(name, value)
 	}

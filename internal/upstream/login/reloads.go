@@ -9,9 +9,13 @@ import (
 // Reloads counts the times that the server's configuration may have changed. Its zero value is ready, and safe for concurrent use.
 type Reloads struct {
 	count  atomic.Uint64
+	bad    atomic.Uint64 // those that may have applied pg_hba.conf alone
 	mu     sync.Mutex
 	loaded int64 // the latest time at which a backend is known to have read the configuration
 }
+
+// NoteBad takes a reload that has met an error, or a time in which one could have gone unseen.
+func (r *Reloads) NoteBad() { r.bad.Add(1) }
 
 // Note takes a value of backend.LoadedSQL.
 func (r *Reloads) Note(loaded int64) {

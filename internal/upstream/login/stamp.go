@@ -91,10 +91,6 @@ SELECT coalesce(pg_catalog.jsonb_object_agg(role::pg_catalog.regrole::pg_catalog
   ARRAY[role::pg_catalog.text, pg_catalog.pg_has_role(r.objid, role, 'USAGE')::pg_catalog.text]), '{}') FROM above WHERE role <> r.objid`},
 	{mayRead("pg_authid"), `SELECT xmin FROM pg_catalog.pg_authid WHERE oid = r.objid`},
 	{mayRead("pg_authid"), `SELECT xmax = 0 FROM pg_catalog.pg_authid WHERE oid = r.objid`},
-	{
-		"pg_catalog.has_function_privilege('pg_catalog.pg_show_all_file_settings()', 'EXECUTE')",
-		`SELECT pg_catalog.count(error) > 0 AND NOT pg_catalog.bool_or(applied) FROM pg_catalog.pg_show_all_file_settings()`,
-	},
 }
 
 func mayRead(catalog string) string {
@@ -126,8 +122,7 @@ type Stamps struct {
 	Reloads *Reloads
 	Log     *slog.Logger
 
-	readable  atomic.Value  // as the latest stamp found
-	untraced  atomic.Uint64 // the reloads that may have gone unseen
+	readable  atomic.Value // as the latest stamp found
 	warning   sync.Once
 	triggered sync.Map // of the databases that had a login trigger at their latest stamp
 }
@@ -154,11 +149,9 @@ func (s *Stamps) Read(ctx context.Context, database, user string) (Stamp, error)
 		return Stamp{}, err
 	}
 	row, values := rows[0], rows[0][openColumns:]
-	if s.Reloads.NoteText(row[2]); values[7] == "t" { // a reload would apply pg_hba.conf, and leave no trace
-		s.untraced.Add(1)
-	}
+	s.Reloads.NoteText(row[2])
 	stamp := Stamp{
-		Rights: Rights{database: values[0], role: values[2], memberships: values[4], reloads: s.Reloads.count.Load() + s.untraced.Load()},
+		Rights: Rights{database: values[0], role: values[2], memberships: values[4], reloads: s.Reloads.count.Load() + s.Reloads.bad.Load()},
 		Role:   row[0], Triggered: values[1] == "true", Validity: Validity(values[3]), Password: values[5], Settled: values[6] == "t",
 	}
 	stamp.Iterations, _ = strconv.Atoi(row[1]) // it is empty before version 16

@@ -61,7 +61,7 @@ func (p *Pool) acquireAgain(ctx context.Context, plans Planning, u use, login ba
 	p.mu.Lock()
 	q := p.groupFor(login, u.kind).queue(u)
 	// After every dispatch no request in the window can go on, so this overtakes none that could.
-	if q.requests.Len() == 0 && p.admits(q, now) && !q.expectsKeeper(now) {
+	if q.requests.Len() == 0 && p.admits(q, now) && !q.expectsKeeper(now) && !q.expectsHearer(now) {
 		q.group.prefer(plans.Own)
 		if lease := p.takeIdle(q, want, now); lease != nil {
 			p.unlock()

@@ -83,9 +83,9 @@ func (p *Pool) run(d *dial) {
 		d.victim.conn.Quit()
 	}
 	options := backend.DialOptions{Params: d.params, MayMove: d.paused, PausedAt: d.pausedAt, Patient: !d.request.fresh || d.request.gentle && d.request.queue.defaults != nil}
-	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, options)
+	conn, err := p.logInOrRotate(d, options)
 	if p.kinMakeRoom(d.slot.group.key, err) {
-		conn, err = p.upstream.DialWith(p.ctx, d.login, d.slot.kind, options)
+		conn, err = p.logInOrRotate(d, options)
 	}
 	opened := time.Now()
 	if err == nil && d.assumed != nil && d.assumed.SameDatabase(conn.Defaults) && !d.assumed.SameLogin(conn.Defaults) {
@@ -143,7 +143,9 @@ func (p *Pool) opened(d *dial, conn *backend.Conn) {
 	p.endOutage()
 	p.enlist()
 	g.unanswered, p.redirected = backoff{}, false
-	conn.NoteLoaded = p.reloads.Note
+	if conn.NoteLoaded = p.reloads.Note; g.key.own {
+		conn.NoteBadReload = p.reloads.NoteBad
+	}
 	if conn.Generation > p.generation {
 		p.generation, p.strain = conn.Generation, strain{}
 		p.reloads.NoteNewServer()

@@ -19,6 +19,7 @@ type groupKey struct {
 type group struct {
 	key      groupKey
 	secret   backend.Secret    // the newest that the server has accepted
+	heard    backend.Secret    // the same, in another process
 	defaults *backend.Defaults // the newest that a backend has read
 	changes  int               // of defaults
 	roleHash string            // as that backend had it
@@ -49,6 +50,7 @@ type group struct {
 	lapsed   backend.Secret // the last that Irreplaceable has found refused
 	lapsedAt time.Time
 
+	stamped    time.Time // when the latest stamp was asked for on one of its backends
 	unanswered backoff
 	returned   time.Time // when a statement last gave a backend back
 	quickest   quickest

@@ -66,11 +66,13 @@ func (l *ledger) admits(q *queue, now time.Time) bool {
 		return false
 	case q.class == Session && !q.pins && q.leases > 0 && l.crowd.full(), l.strain.crowds(q, now):
 		return false
-	case q.kind == backend.Own && q.class == Lookup && q.leases == 0: // trials that hang must not keep the node from checking the primary
+	case q.kind == backend.Own && q.class == Lookup && !q.group.has(looksUp): // trials that hang must not keep the node from checking the primary
 		return true
 	}
 	return l.budget.admits(q.class, another) || q.leases == 0 && l.budget.admits(q.class, l.needOf(q))
 }
+
+func looksUp(s *slot) bool { return s.queue.class == Lookup && s.queue.leases > 0 }
 
 // needOf ranks a queue by the leases that it, its login and its database hold. Pinned ones serve nobody else.
 func (l *ledger) needOf(q *queue) need {

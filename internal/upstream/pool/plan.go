@@ -46,7 +46,7 @@ func (r *request) turnAway() move {
 func (l *ledger) plan(r *request, now time.Time) move {
 	g := r.queue.group
 	switch {
-	case r.awaitsKeeper(now):
+	case r.awaitsKeeper(now), r.queue.expectsHearer(now) && now.Sub(r.arrived) < lenderPatience:
 		return move{action: stay}
 	case !r.fresh && l.suitable(r.queue, r.want) != nil:
 		return move{action: reuse}

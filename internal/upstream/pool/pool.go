@@ -57,6 +57,7 @@ type Pool struct {
 	self       Self     // nil until Introduce
 	listen     netip.AddrPort
 	kin        func(context.Context, Plea) bool // see SetKin
+	herald     func(context.Context, Accepted)
 	judge      Judge
 	claim      claim
 	configured int          // the max-backends of all the node's processes together
@@ -97,7 +98,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.calm, p.endCalm = context.WithCancel(p.ctx)
 	p.monitor = primary.NewMonitor(upstream, monitored{p}, log)
-	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.queryOwnPrepared, &p.reloads, log
+	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.queryStamp, &p.reloads, log
 	p.profiles = login.NewProfiles(config.LoginCache, &p.reloads, p.lookUpAs)
 	p.searches.MaxAge, p.searches.Capacity, p.searches.Load = time.Minute, 1, p.search
 	p.resize()

@@ -70,6 +70,7 @@ type use struct {
 	class    Class
 	kind     backend.Kind
 	pins     bool // the lease starts pinned
+	stamps   bool // see hearer.go
 	lenders  lenders
 	table    Table
 	defaults *backend.Defaults // nil: the login's present ones

@@ -65,7 +65,7 @@ func (l *ledger) suitable(q *queue, want backend.Settings) (best *slot) {
 			continue
 		}
 		switch equal := s.conn.Settings() == want; {
-		case q.class == Barrier:
+		case q.class == Barrier, q.stamps:
 			if best == nil || s.opened.Before(best.opened) {
 				best = s
 			}

@@ -262,10 +262,12 @@ func (p *Pool) learnLogin(d *dial) {
 		p.noteGap(g, s)
 	}
 	if g.checked = s.conn.Method != backend.Trust; g.checked {
-		if d.request.fresh && d.request.queue.defaults == nil && g.secret != d.login.Secret {
-			if g.secret = d.login.Secret; !g.limited() {
+		if d.request.fresh && d.request.queue.defaults == nil {
+			if g.secret != d.login.Secret && !g.limited() {
 				g.refusal = nil
 			}
+			g.secret = d.login.Secret
+			p.announce(g)
 		}
 		g.standing.Accept(d.login.Secret, s.opened)
 		g.standing.Require(g.secret)
