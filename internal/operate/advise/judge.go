@@ -73,12 +73,28 @@ func (a Adviser) explain(ctx context.Context, st *statement, sql, defaultRole st
 		st.unknown = "it is another role's; run advise as " + st.Role
 		return
 	}
-	x, err := a.Engine.Explain(ctx, backend.Login{Database: st.Database, User: user}, a.Settings, sql)
+	login := backend.Login{Database: st.Database, User: user}
+	x, err := a.Engine.Explain(ctx, login, a.Settings, sql)
 	if err != nil {
 		st.unknown = err.Error()
 	} else if i := slices.IndexFunc(x.Causes, func(c *plan.Refusal) bool { return c.Unread }); i >= 0 {
 		st.unknown = x.Causes[i].Reason + ". " + x.Causes[i].Hint
+	} else if sure := a.sureCauses(ctx, login, sql, x.Causes); len(sure) == 0 && len(x.Causes) > 0 {
+		st.unknown = "it depends on constants that the statistics hide; give it to explain"
 	} else {
-		st.judged, st.causes = true, x.Causes
+		st.judged, st.causes = true, sure
 	}
+}
+
+var parameter = regexp.MustCompile(`\B\$(\d+)\b`)
+
+// sureCauses returns the causes that remain if the parameters were constants, as any of them may have been.
+func (a Adviser) sureCauses(ctx context.Context, login backend.Login, sql string, causes []*plan.Refusal) []*plan.Refusal {
+	if len(causes) == 0 {
+		return nil
+	}
+	spelled, _ := a.Engine.Explain(ctx, login, a.Settings, parameter.ReplaceAllString(sql, "'$1'")) // an error confirms none
+	return slices.DeleteFunc(slices.Clone(causes), func(c *plan.Refusal) bool {
+		return !slices.ContainsFunc(spelled.Causes, func(other *plan.Refusal) bool { return other.Reason == c.Reason })
+	})
 }
