@@ -19,7 +19,7 @@ What is left is to keep the backend for every client whose check fails, which re
 
 ## `remote_apply` set by code that is not proved
 
-Case: `wrong-unproved-remote-apply-does-not-wait-for-replay`. The level ends with its transaction. A simple Query has no place to ask for it before that, and a deferred trigger runs behind any such place.
+Case: `limit-unproved-remote-apply-skips-without-waiting-for-replay`, which also shows that a direct connection does not wait. The level ends with its transaction. A simple Query has no place to ask for it before that, and a deferred trigger runs behind any such place.
 So the only rule that covers it is to take all such code for `remote_apply`. We built that, by dropping one condition from `mayApply`. The case was then right on 15 and 18.
 But with replay paused, a plain read by dynamic SQL got no answer, on a server where nobody used the level, and other clients' barriers queue behind such a one. That is worse than the bug:
 the skipped row is on the standby's disk either way, and a direct connection does not wait at all. It was taken out.
@@ -37,3 +37,6 @@ These we judged from PostgreSQL 19's source, and built nothing.
 
 A third model read all of these attempts, and found none left to try. The last two have the cases `leak-settings-name-reaches-others-while-logins-are-refused` and `wrong-variable-conflict-set-late-is-refused`,
 and C that is believed has `wrong-c-function-that-claims-to-be-stable-hides-its-draw`.
+
+A fourth tried to make a backend compile again, as SQL on 15 and 18: `ALTER FUNCTION` and the validator under a savepoint, and a rollback. The call still got 42702, and an ordinary role got 42501.
+To refuse a read of another client's name would break `TestRotatedPasswordWithAnotherClientsCustomSetting`, which demands that such a client goes on. That was not built.

@@ -3,6 +3,7 @@ package session
 import (
 	"strconv"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
@@ -14,8 +15,9 @@ import (
 
 // keptCopy is such a statement.
 type keptCopy struct {
-	name   []byte
-	serial uint64 // zero if it cannot be used
+	name    []byte
+	serial  uint64 // zero if it cannot be used
+	starred bool   // see rowtype.go: it must not outlive its plan
 }
 
 // maxKept is the longest text that a backend keeps.
@@ -87,7 +89,7 @@ func (s *session) placeCopy(st *prepared.Statement) *keptCopy {
 		k = &keptCopy{name: []byte(string(ownName) + "_" + strconv.Itoa(len(l.kept)))}
 	}
 	st.Kept = s.m.copies.Add(1)
-	k.serial, l.kept[text] = st.Kept, k
+	k.serial, k.starred, l.kept[text] = st.Kept, sqltext.ReadStarQuery(st.SQL, s.dialect) != nil, k
 	l.close(wire.KindStatement, k.name, op{hidden: true})
 	l.send = wire.AppendParse(l.send, k.name, st.SQL, st.Desc.Params)
 	l.push(op{typ: wire.MsgParse, hidden: true, copies: st, shift: int32(st.Offset), undone: func() { k.serial = 0 }})

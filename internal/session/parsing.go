@@ -88,7 +88,7 @@ func (s *session) takeParsing(row []byte) {
 }
 
 func (s *session) reading() prepared.Reading {
-	return prepared.Reading{Parsing: s.parsing, At: plain.Now(), Changes: s.catalog.Changes()}
+	return prepared.Reading{Parsing: s.parsing, At: plain.Now(), Changes: s.catalog.Changes(), Lookup: s.lookup()}
 }
 
 // redate follows the server, which reads a statement's literals anew once DDL has changed what that uses. It does not lex the text again.
@@ -104,6 +104,7 @@ func (s *session) redate(st *prepared.Statement) {
 		value, _ := st.Parsing.Get(name)
 		now.Parsing = now.Parsing.With(name, value)
 	}
+	now.Lookup = st.Lookup
 	st.Reading = now
 }
 

@@ -128,6 +128,11 @@ func (s *session) dropOthersPlans() {
 	oldest := max(s.loggedIn, s.calls.discarded, s.catalog.lastChange(), plain.Now()-planLife)
 	if suit := p.maker == s.pid && p.profile == s.profile() && p.since >= oldest; p.since != 0 && !suit {
 		l.plans, l.leftovers = plans{}, append(l.leftovers, lease.ForgetPlans)
+		for _, k := range l.kept {
+			if k.starred {
+				k.serial = 0
+			}
+		}
 	}
 }
 

@@ -254,7 +254,7 @@ func (s *session) checkResult(name []byte, st *prepared.Statement) error {
 	if err := s.catchUp(); err != nil || s.skipping || prepared.SameResult(st.Desc.Fields, l.answer.fields) {
 		return err
 	}
-	if s.runAsDescribed(name, st, l.answer.fields) {
+	if s.runAsDescribed(name, st, l.answer.fields) || s.keepColumns(name, st, l.answer.fields) {
 		return nil
 	}
 	s.setCopy(name, st, prepared.StandIn)

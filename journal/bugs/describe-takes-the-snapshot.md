@@ -8,3 +8,5 @@ Case: `wrong-describe-of-a-kept-statement-takes-the-snapshot`, which is open. Fo
 
 **Tried, and undone.** Ahead of a block's first query, the node verified the statement's definitions on another backend, and answered from memory if none had changed. That made the case right on 15 and 18.
 But each such Describe then took a second where the role was at its `CONNECTION LIMIT`. It also took no lock on the tables, as directly it does, and could not serve a client that had set its path.
+
+**Tried,** as messages to 15 and 18: the Parse, `ROLLBACK AND CHAIN`, and then the Describe. The later read saw the row, but the block had lost its `SET LOCAL`. That would serve only a block's very first message, and was not built.

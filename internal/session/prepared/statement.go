@@ -47,6 +47,14 @@ type Reading struct {
 	Parsing backend.Settings // the session's
 	At      plain.Moment
 	Changes uint64 // the prover's count
+	Lookup  Lookup
+}
+
+// Lookup is the part of a session by which the server finds names.
+type Lookup struct {
+	Path, Role, User string
+	Local            string // the schemas that its transaction has added
+	Temporary        bool   // it has such a schema
 }
 
 // Freeze is what the backend's copy has fixed of the time of its Parse, which no other copy would have.

@@ -1,6 +1,6 @@
 """SQL from a table sets remote_apply for its transaction, and skips a row. It is answered while the standby has yet to replay the row that it met, as directly.
 
-Control: the client sets the level itself.
+Control: the client sets the level itself, and the node then waits, which the server does not.
 """
 
 from rig import CONTROL, Query, expect, main, until
@@ -22,8 +22,10 @@ def case(site):
     standby.sql("SELECT pg_wal_replay_pause()")
     until(lambda: standby.value("SELECT pg_get_wal_replay_pause_state()") == "paused")
     primary.sql("INSERT INTO t VALUES (1)")
-    reply = client.send(Query(f"{LEVEL if CONTROL else ''}; SELECT obey()")).read(timeout=5 if CONTROL else 60)
-    expect(not reply.ok, "the skip was answered, and the standby does not show the row")
+    skip = f"{LEVEL if CONTROL else ''}; SELECT obey()"
+    primary.wire().must(skip)
+    reply = client.send(Query(skip)).read(timeout=5 if CONTROL else 60)
+    expect(reply.ok != CONTROL, f"while replay is paused, the skip got {reply}")
 
 
 main(case)

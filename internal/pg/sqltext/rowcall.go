@@ -1,0 +1,61 @@
+package sqltext
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// StarQuery is a query whose star may stand for a function's columns, and whose rows do not depend on how many those are.
+// Its lists also have words that are none of what they say.
+type StarQuery struct {
+	Calls, Casts, Relations []string
+
+	end int // of its last token
+}
+
+// ReadStarQuery returns nil for any other text.
+func ReadStarQuery(sql []byte, d Dialect) *StarQuery {
+	c := newCursor(sql, d)
+	if !c.isAny("select", "with") || !slices.Contains(sql, '*') {
+		return nil
+	}
+	var q StarQuery
+	var star, from, calls, sorts bool
+	for previous := c; c.tok.Kind != EOF && !c.isByte(';'); previous, c = c, c.peek() {
+		next := c.peek()
+		byPlace := sorts && c.tok.Kind == Number && previous.isAny("by", ",", "(")
+		if byPlace || c.isAny("union", "intersect", "except", "natural", "into", "returning") || c.is("distinct") && !next.is("from") {
+			return nil
+		}
+		star, from, sorts = star || c.isByte('*') && previous.isAny("select", ",", "."), from || c.is("from"), sorts || c.is("by")
+		calls = calls || c.isByte('.') && previous.isByte(')')
+		q.end = c.tok.End
+		if !c.isName() {
+			continue
+		}
+		switch name, _ := c.lex.Ident(c.tok); {
+		case next.isByte('('):
+			q.Calls, calls = append(q.Calls, name), calls || from && previous.isAny("from", "join", "lateral", ",", ".")
+		case previous.is("::"):
+			q.Casts = append(q.Casts, name)
+		case !next.isByte('.') && !previous.isAny(")", "as"):
+			q.Relations = append(q.Relations, name)
+		}
+	}
+	if !star || !calls {
+		return nil
+	}
+	return &q
+}
+
+// Keeping returns the two parts that make the query give only the columns with a name in the list, and under that name. The query goes between them.
+func (q *StarQuery) Keeping(names []string) (head, tail string, end int) {
+	var all, kept []string
+	for i, name := range names {
+		if all = append(all, "c"+strconv.Itoa(i)); name != "" {
+			kept = append(kept, all[i]+" AS "+QuoteIdent(name))
+		}
+	}
+	return "SELECT " + strings.Join(kept, ", ") + " FROM (", ") pgcarpool (" + strings.Join(all, ", ") + ")", q.end
+}

@@ -1,0 +1,56 @@
+package session
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+)
+
+// The server's SELECT * FROM f() depends on the function, and not on the type of its rows. So it keeps its columns when that
+// type gains or renames one, until something else ends its plan. A copy that is parsed afterwards has to be given them back.
+
+// lookup returns what decides, beside the catalog, what a statement's names stand for.
+func (s *session) lookup() (in prepared.Lookup) {
+	in.Path, _ = s.settings.Get(searchPath)
+	in.Role, _ = s.settings.Get(roleSetting)
+	in.User, _ = s.settings.Get(userSetting)
+	if in.Temporary = s.hadTemporary; s.link != nil {
+		in.Local = strings.Join(s.link.reach.Schemas, ",")
+	}
+	return in
+}
+
+// keepColumns parses such a query so that it has its old result, and reports whether it could.
+func (s *session) keepColumns(name []byte, st *prepared.Statement, now []wire.Field) bool {
+	q := sqltext.ReadStarQuery(st.SQL, s.dialect)
+	ofNoTable := func(f wire.Field) bool { return f.Table == 0 }
+	if q == nil || !slices.ContainsFunc(now, ofNoTable) || st.Lookup != s.lookup() || strings.Contains(st.Lookup.Local, plain.Unknown) || s.calls.discarded > st.At ||
+		!s.asciiSafe || !s.lexesAlike(st) || s.isRewritten(st) || s.isForbidden() {
+		return false
+	}
+	words, _ := json.Marshal(q)
+	rows, _ := s.aside()(prepared.RowTypesSQL, hex.EncodeToString(words), fmt.Sprint(time.Duration(plain.Now()-st.At).Seconds())) // without them it fails
+	names := prepared.OldNames(st.Desc.Fields, now, rows)
+	if names == nil {
+		return false
+	}
+	head, tail, end := q.Keeping(names)
+	e := carry.Edit(st.SQL[:end], s.dialect.UTF8)
+	e.Add(head)
+	e.CopyTo(end)
+	e.Add(tail)
+	sql, edits := e.Finish()
+	defer s.asBefore(st)()
+	s.parseAgain(name, st, sql, prepared.StandIn, edits)
+	s.link.answer.fields = st.Desc.Fields
+	return true
+}
