@@ -148,6 +148,7 @@ func (s *session) proveAhead(claim *plain.Statement, params [][]byte) *plain.Ver
 		}
 	}
 	if v.Unread && !s.link.reach.unread || v.Verified() < since {
+		s.link.stopIdleTimer()
 		_, _ = s.refresh(s.aside(), since, []*plain.Verdict{v})
 		return s.prove(claim, params)
 	}

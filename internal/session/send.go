@@ -131,6 +131,13 @@ func (l *link) write(p []byte) {
 	}
 }
 
+// stopIdleTimer comes before a wait that holds back the client's statement. Any message stops the server's idle timeouts until it is next ready.
+func (l *link) stopIdleTimer() {
+	if l.broken == nil {
+		l.broken = l.conn.Write(wire.AppendEmpty(nil, wire.MsgFlush))
+	}
+}
+
 // pass queues a message as it is.
 func (l *link) pass(body []byte, o op) {
 	if o.typ == wire.MsgParse {

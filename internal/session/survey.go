@@ -78,6 +78,7 @@ func (s *session) boundOf(st *prepared.Statement, v *plain.Verdict, idle bool) *
 	if idle {
 		ask = s.askCatalog
 	}
+	s.link.stopIdleTimer()
 	if _, err := s.refresh(ask, plain.Now(), now); err != nil || !names(now[0]) {
 		return nil
 	}
