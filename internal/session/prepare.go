@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
@@ -377,6 +378,9 @@ func (s *session) describeAsBefore(name []byte, st *prepared.Statement) error {
 }
 
 func (s *session) mayReturnRows(st *prepared.Statement) bool {
+	if summary := s.summaryOf(st); st.Desc == nil && summary.Only() == classify.Execute {
+		st = cmp.Or(s.statements.Named[summary.Commands[0].Name], st)
+	}
 	if st.Desc == nil {
 		lexer := sqltext.NewLexer(st.SQL, s.dialect)
 		return s.summaryOf(st).Plannable || lexer.Is(lexer.Next(), "show")

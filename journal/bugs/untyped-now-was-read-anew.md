@@ -13,5 +13,6 @@ also inside an array, a range or a domain. Such a `'now'` pins, and a `'today'` 
 Clients that keep such a time no longer merge. Past the cap on pins their sessions end with 53300, since the need shows only afterwards.
 
 **Still open.** `wrong-prepared-today-is-read-anew-while-pins-are-scarce`. [A pin for each](prepared-literals-are-read-again.md) refused idle clients for nothing, and a date that is written into the text would outlive the `ANALYZE` that renews it directly.
+Nor does an unnamed statement pin, so it has the time of its Bind: it lasts until its client's next one, which an idle client never sends.
 
 **Test.** The first script of test/sessions/testdata/reparsed.txt.

@@ -11,9 +11,10 @@ func (c cursor) precedesSnapshot() bool {
 		c.finds("transaction_isolation") || c.finds("transaction_read_only") || c.finds("transaction_deferrable")
 }
 
-// repeatable reports whether a statement is a LOCK or SET TRANSACTION that does nothing when it runs a second time.
+// repeatable reports whether a statement is a LOCK, or sets the transaction's modes, and does nothing when it runs a second time.
 func (c cursor) repeatable() bool {
-	return c.is("lock") || c.take("set", "transaction") && !c.is(".") && !c.finds("deferrable") && !c.finds("snapshot")
+	modes := c.is("begin") || c.is("start") || c.take("set", "transaction") || c.take("set", "transaction_isolation") || c.take("set", "local", "transaction_isolation")
+	return c.is("lock") || modes && !c.is(".") && !c.finds("deferrable") && !c.finds("snapshot")
 }
 
 // maxLead bounds what Lead returns.
