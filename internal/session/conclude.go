@@ -36,14 +36,14 @@ func (s *session) conclude() error {
 	if s.tx == wire.TxIdle {
 		return s.endLease(true)
 	}
-	resets, chained := l.resets, l.block == blockChained
+	resets, chained, nests := l.resets, l.block == blockChained, l.nests
 	l.inFlight = inFlight{stage: atMessage}
 	if resets && l.runs && s.tx == wire.TxOpen { // outside a transaction, save does this
 		if err := s.restoreName(&l.reach.State); isRefusal(err) {
 			s.out = asServerError(err).Append(s.out)
 		}
 	}
-	if l.stage = betweenMessages; chained && s.tx == wire.TxOpen {
+	if l.stage = betweenMessages; nests || chained && s.tx == wire.TxOpen {
 		s.restInBlock()
 	}
 	s.reportParams()

@@ -68,7 +68,7 @@ func (s *session) forward(typ byte, body []byte) error {
 	s.link.stage = atMessage
 	err := s.forwardLeased(typ, body, simple)
 	if err != nil && !s.skipping {
-		s.midPipeline = !simple // which says whether a Sync will follow
+		s.midPipeline = !simple && s.link != nil && s.link.stage != atSync // which says whether a Sync will follow
 		s.weighMessage(typ, body)
 	} else if err == nil && s.link != nil {
 		s.link.stage = betweenMessages
@@ -187,6 +187,7 @@ func (s *session) forwardSync() error {
 	}
 	if l.executed && l.runs && !s.inBlock() && !s.skipping {
 		if err := s.beforeCommit(); err != nil {
+			s.midPipeline, l.stage = false, atSync
 			return err
 		}
 	}

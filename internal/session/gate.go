@@ -36,16 +36,17 @@ func chains(summary *classify.Summary) bool {
 }
 
 // passGate lets a message reach a backend that rests. The end of an empty block commits nothing, so it need not wait.
+// Nor do a pinned client's savepoints, behind which the block is still empty.
 func (s *session) passGate(typ byte, body []byte) *wire.Error {
 	if !s.emptyBlock {
 		return s.rouse()
 	}
-	if !s.onlyEnds(typ, body) {
+	if !s.link.nests && !s.onlyEnds(typ, body) {
 		if e := s.rouse(); e != nil {
 			return e
 		}
 	}
-	if s.setRunning(s.link.conn); s.cancelled.Load() {
+	if s.setRunning(s.link.conn); s.cancelled.Load() && !s.link.nests {
 		s.restInBlock()
 		return errCancelled()
 	}
@@ -71,7 +72,10 @@ func (s *session) onlyEnds(typ byte, body []byte) bool {
 
 // serveAtGate answers the BEGIN of a pinned client in a pause, and the end of a block that has got no further.
 func (s *session) serveAtGate() (done bool, err error) {
-	if s.begin == "" && !s.isPaused() {
+	if s.link.nests = s.tx != wire.TxIdle && s.onlyNests(); s.link.nests && s.begin != "" {
+		return false, s.openAtRest()
+	}
+	if s.emptyBlock || s.begin == "" && !s.isPaused() {
 		return false, nil
 	}
 	st, err := s.recognise()
@@ -91,6 +95,11 @@ func (s *session) sendHeldBegin() error {
 	if s.isPaused() {
 		return nil
 	}
+	return s.openAtRest()
+}
+
+// openAtRest sends that BEGIN, and leaves an empty block.
+func (s *session) openAtRest() error {
 	s.leasedAt = plain.Now()
 	if err := s.beginAtRest(need{}); err != nil {
 		return s.link.lose(err)

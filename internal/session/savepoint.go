@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 
@@ -16,11 +17,21 @@ const maxDeferredSavepoints = 64
 // savepointCommand matches the spellings of psycopg and Django.
 var savepointCommand = regexp.MustCompile(`^(SAVEPOINT|(?:RELEASE|ROLLBACK TO)(?: SAVEPOINT)?) ("\w{1,63}")$`)
 
-// answerSavepoint answers the current request if it only makes or ends a savepoint of a transaction that has no backend.
+// nests reports whether a statement is one with which drivers open or end a nested block. psycopg follows a rollback with DEALLOCATE ALL.
+func (s *session) nests(st *prepared.Statement) bool {
+	return savepointCommand.Match(st.SQL) || s.summaryOf(st).Only() == classify.DeallocateAll && s.isSurelyValid(st.SQL)
+}
+
+// answerSavepoint answers the current request if it is such a statement, in a transaction that has no backend.
 func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 	r, match := &s.current, savepointCommand.FindSubmatch(st.SQL)
-	if match == nil || !r.runs() || r.binds && len(s.bind.Portal) > 0 || len(st.Declared) > 0 || !s.bindFits(r, noResult) {
+	if !s.nests(st) || match == nil && s.tx != wire.TxOpen || !r.runs() || r.binds && len(s.bind.Portal) > 0 || len(st.Declared) > 0 || !s.bindFits(r, noResult) {
 		return false
+	}
+	if match == nil {
+		s.acknowledge(r, st, noResult)
+		s.runBuiltin(r, &classify.Command{Verb: classify.DeallocateAll})
+		return true
 	}
 	var tag string
 	making := "SAVEPOINT " + string(match[2])
@@ -58,4 +69,40 @@ func (s *session) lacksSavepoint(n need) *wire.Error {
 		return nil
 	}
 	return serverError("ERROR", codeNoSavepoint, "savepoint "+string(match[2])+" does not exist", "xact.c", "RollbackToSavepoint")
+}
+
+// onlyNests reports whether the next request has statements that nest, and at most the block's end besides.
+func (s *session) onlyNests() (nests bool) {
+	admits := func(sql []byte) bool {
+		st := &prepared.Statement{SQL: sql}
+		one := s.nests(st)
+		nests = nests || one
+		return one || endsTransaction(s.summaryOf(st)) && st.Summary.Commands[0].Bare
+	}
+	for at := 0; at < readBuffer; {
+		if more, _ := s.awaitMore(at, false); !more {
+			return false
+		}
+		typ, body, err := s.peekAt(at)
+		fits := at > 0
+		switch {
+		case err != nil:
+			return false
+		case typ == wire.MsgQuery:
+			sql, err := wire.DecodeString(body)
+			return at == 0 && err == nil && s.nests(&prepared.Statement{SQL: sql})
+		case typ == wire.MsgSync:
+			return nests
+		case typ == wire.MsgParse:
+			fits = s.parse.Decode(body) == nil && len(s.parse.Name) == 0 && admits(s.parse.SQL)
+		case typ == wire.MsgBind:
+			fits = fits && s.bind.Decode(body) == nil && len(s.bind.Statement) == 0
+		case typ != wire.MsgDescribe && typ != wire.MsgExecute: // an empty block has no other portal
+			return false
+		}
+		if at += wire.HeaderLen + len(body); !fits {
+			break
+		}
+	}
+	return false
 }

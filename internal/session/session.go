@@ -223,7 +223,7 @@ func (s *session) serveNext() error {
 			return err
 		}
 		s.habit.interrupt()
-	} else if s.lease.Phase() == lease.Pinned {
+	} else if s.rests() && s.holds != 0 {
 		if done, err := s.serveAtGate(); done || err != nil {
 			return err
 		}

@@ -25,7 +25,7 @@ func (s *session) lendStatements(text *prepared.Statement, v *plain.Verdict, ear
 	if l.inText, l.renewals, l.listings, l.listed = nil, nil, nil, nil; s.refusesCreating(kindsOf(v)) {
 		return nil
 	}
-	if v.Level == plain.Owner {
+	if v.Level == plain.Owner || s.tx == wire.TxFailed { // whose stand-ins would succeed
 		s.closeStandIns()
 	}
 	if len(summary.Commands) == 0 && !s.seesStatements(v) {
@@ -300,9 +300,6 @@ func (s *session) leadUpToParse(st *prepared.Statement) error {
 	return nil
 }
 
-// nameOnlySQL parses in any transaction and takes no snapshot. It fails if a function executes it.
-const nameOnlySQL = `ROLLBACK TO "pgcarpool has not given this backend the prepared statement"`
-
 // closeStandIns keeps unproved code from executing one in place of its statement.
 func (s *session) closeStandIns() {
 	for name, st := range s.statements.Named {
@@ -313,10 +310,15 @@ func (s *session) closeStandIns() {
 	}
 }
 
-// lendName makes sure that the backend has a statement's name, where only the name matters.
+// lendName makes sure that the backend has a statement's name, where only the name matters. An empty text parses in any
+// transaction and takes no snapshot. It has a parameter too many, so that a function which executes it fails.
 func (s *session) lendName(name []byte, st *prepared.Statement) {
 	if s.statements.Copy(st) == prepared.Absent {
-		s.parseAgain(name, st, []byte(nameOnlySQL), prepared.StandIn, nil)
+		const internalOID = 2281 // no value has that type
+		st.Kept = 0
+		s.link.close(wire.KindStatement, name, op{hidden: true})
+		s.link.parseAs(name, nil, slices.Repeat([]uint32{internalOID}, len(st.Params())+1), op{hidden: true, copies: st})
+		s.setCopy(name, st, prepared.StandIn)
 	}
 }
 

@@ -13,7 +13,7 @@ A model testing that found the rest (`wrong-timeout-ahead-of-a-pipelined-savepoi
 
 **Test.** `TestTimeoutOfAPreparedStatementEndsNoSession` and `TestDeferredSavepointsActAsTheServers` in test/sessions.
 
-**Still open.** `wrong-refused-setting-ends-its-session`: a `SET`, or a lock or unproved query with more behind it. A pinned client's savepoint is not deferred in a pause.
+**Still open.** `wrong-refused-setting-ends-its-session`: a `SET`, or a lock or unproved query with more behind it.
 
 | For those | Why not |
 |---|---|

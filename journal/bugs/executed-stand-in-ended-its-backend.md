@@ -1,0 +1,14 @@
+# An executed stand-in ended its backend
+
+Case: `crash-executed-stand-in-ends-its-backend`. Found by a model testing [the fix of empty stand-ins](function-executed-an-empty-stand-in.md), which caused it. No release has it.
+
+**How it showed.** Under `unproved-code=share` or `plain-functions`, a function's `EXECUTE` of a prepared statement gave 08007 in autocommit.
+
+**Cause.** The stand-in was a `ROLLBACK TO`. Inside a function and outside a block, the server answers that with FATAL.
+
+**Fix.** It is empty again, and has one parameter more than its statement, all of a type that no value has. So the `EXECUTE` gets 42601.
+A failed transaction's stand-ins must keep their parameters, and are closed when it recovers.
+
+**Cost.** The error no longer names the proxy.
+
+**Test.** The case.
