@@ -191,7 +191,7 @@ func (s *session) measure(start int) (size int, continues bool, err error) {
 			return 0, false, err
 		}
 		size += wire.HeaderLen + len(body)
-		if rest := s.in.Buffered()[size:]; typ == wire.MsgFlush && executed && len(rest) > 0 && rest[0] == wire.MsgSync {
+		if rest := s.in.Buffered()[size:]; typ == wire.MsgFlush && len(rest) > 0 && s.overtakesFlush(rest[0], executed) {
 			continue
 		} else if typ == wire.MsgSync || typ == wire.MsgFlush {
 			return size, false, nil
@@ -204,6 +204,14 @@ func (s *session) measure(start int) (size int, continues bool, err error) {
 		}
 		order, executed = order[at+1:], executed || typ == wire.MsgExecute
 	}
+}
+
+// overtakesFlush reports whether a message behind a Flush shows that the client waits only for its statement's end.
+func (s *session) overtakesFlush(next byte, executed bool) bool {
+	if executed {
+		return next == wire.MsgSync
+	}
+	return next == wire.MsgExecute && s.tx == wire.TxIdle
 }
 
 // awaitMore reports whether input beyond an offset comes within a pause.
