@@ -30,6 +30,6 @@ Models that had not written the code tested 0.3.0, and then each group of fixes.
 - Without a password look-up, logins met a `CONNECTION LIMIT` of three for each node. A refusing login trigger's notices are lost.
 - In campaigns with 12 backends or many upgrades, on overloaded cores, some requests waited 30 s. Under constant migrations and three zones, one load ran at half of 0.3.0's rate.
 - Campaigns report sessions that end with "has not run" outside any fault. In three of three that were traced, the request before had spanned a fault, which ends a direct session too.
-- Hot upserts beside a blocked crowd got 57014 in three runs of five, and in none of four before flushes watched for deadlock checks. DDL during a backlog of rounded times gave 53000 twice.
 - `from_sql` is false for a prepared `lastval()`. A user's own `pg_backend_pid()` is ignored. Notices can come on the other side of a RowDescription.
+- DDL during a backlog of rounded times gave 53000 twice.
 - Not tried: Npgsql, Flyway, Liquibase, LDAP, TimescaleDB and Citus.

@@ -65,11 +65,18 @@ func (w Watch) Join(other Watch) {
 
 // unversioned has what a plan holds of a catalog's row, and what can change while the row stays and the server keeps the plan.
 var unversioned = map[string]string{
-	"pg_class":    ofSchema("relnamespace"),
-	"pg_operator": ofSchema("oprnamespace"),
-	"pg_proc":     ofSchema("pronamespace") + ", pg_catalog.has_function_privilege(oid, 'EXECUTE')",
+	"pg_class":     ofSchema("relnamespace"),
+	"pg_operator":  ofSchema("oprnamespace"),
+	"pg_proc":      ofSchema("pronamespace") + ", pg_catalog.has_function_privilege(oid, 'EXECUTE')",
+	"pg_ts_config": ofSchema("cfgnamespace"),
 	"pg_type": ofSchema("typnamespace") + ", ARRAY(SELECT xmin FROM pg_catalog.pg_enum" +
 		" WHERE enumtypid OPERATOR(pg_catalog.=) ANY (ARRAY[pg_type.oid, typelem, typbasetype]) ORDER BY oid::pg_catalog.int8)",
+}
+
+// withheld selects the built-in rows that count too. A plan does not test the right to a call that it has folded or inlined.
+var withheld = map[string]string{
+	"pg_operator": " OR NOT pg_catalog.has_function_privilege(oprcode::pg_catalog.oid, 'EXECUTE')",
+	"pg_proc":     " OR NOT pg_catalog.has_function_privilege(oid, 'EXECUTE')",
 }
 
 // ofSchema returns items for the right to the schema in a column, and for its name.
@@ -83,8 +90,8 @@ func (w Watch) SQL() (expressions []string) {
 		array := "{" + strings.Join(slices.Compact(slices.Sorted(slices.Values(values))), ",") + "}"
 		expressions = append(expressions, fmt.Sprintf(
 			"ARRAY(SELECT pg_catalog.concat(oid, ' ', xmin%s) FROM pg_catalog.%s WHERE %s OPERATOR(pg_catalog.=) ANY (%s)"+
-				" AND oid::pg_catalog.int8 OPERATOR(pg_catalog.>=) %d%s ORDER BY oid::pg_catalog.int8)",
-			unversioned[s.table], s.table, s.column, sqltext.QuoteLiteral(array), FirstUserOID, s.condition))
+				" AND (oid::pg_catalog.int8 OPERATOR(pg_catalog.>=) %d%s)%s ORDER BY oid::pg_catalog.int8)",
+			unversioned[s.table], s.table, s.column, sqltext.QuoteLiteral(array), FirstUserOID, withheld[s.table], s.condition))
 	}
 	slices.Sort(expressions)
 	return expressions

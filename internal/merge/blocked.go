@@ -37,6 +37,9 @@ func (c *Client) handBack(await AwaitBackend) (retry bool) {
 	patience := min(max(2*(now-r.blockedAt), firstRetry), lastRetry)
 	if timeout := c.request.StatementTimeout; timeout > 0 {
 		patience = min(patience, r.blockedAt+timeout-now)
+		if c.request.Waited >= timeout && r.blockedAt != now { // it has spent that behind others' rows, and holds room that is not meant for it
+			patience = 0
+		}
 	}
 	r.ranAlone = false
 	if patience <= 0 {
@@ -78,7 +81,7 @@ func (f *flight) block(rows []*row) {
 }
 
 // setAsideAlike takes the rows that are likely to need the same lock as a blocked one out of the flight, so that the others
-// need not stand by while each is tried. Among retries, those with its key go with it.
+// need not stand by while each is tried. Among retries, only those that are the same in every value go with it.
 func (f *flight) setAsideAlike(blocked *row) {
 	key, retrying := blocked.lockKey(), f.queue.key.part == retries
 	if key == 0 || retrying && blocked.shape.Plan.Conflict != plan.DoUpdate { // a child may fail before it needs its parent
@@ -87,7 +90,7 @@ func (f *flight) setAsideAlike(blocked *row) {
 	var alike []*row
 	for i := range f.groups {
 		f.groups[i].Rows = slices.DeleteFunc(f.groups[i].Rows, func(r *row) bool {
-			same := r.lockKey() == key
+			same := r.lockKey() == key && (!retrying || r.Repeats(&blocked.Row))
 			if same {
 				r.likelyBlocked, r.obstacle, alike = true, blocked.obstacle, append(alike, r)
 			}

@@ -220,6 +220,11 @@ func (c *Client) fill(row *row, under *template, v *verdict) bool {
 	}
 	if row.CachedSince = 0; v.plan.Caches {
 		row.CachedSince = max(c.firstUse(v.shape, row.arrived), c.drewAt)
+		for _, s := range v.plan.Sequences {
+			if s.Cache > 1 {
+				row.CachedSince = max(row.CachedSince, c.engine.passedDraw(s.OID).load())
+			}
+		}
 	}
 	row.fill(v, parameters{r.bind(), c.literals})
 	if row.bytes > maxRow || v.reply.streams() || v.shape.table.nearEnd(row.arrived) || r.Described != nil && !sameResult(r.Described.Fields, v.description.Fields) {
@@ -257,9 +262,18 @@ func (c *Client) firstUse(s *shape, now time.Duration) time.Duration {
 // DiscardPlans keeps all older plans of functions from serving the client.
 func (c *Client) DiscardPlans() { c.firstUses = nil }
 
-// DiscardSequences keeps all values that are cached by now from serving the client. It may have set a sequence to the
-// very end of a cache, which would not show.
+// DiscardSequences keeps all values that are cached by now from serving the client, which may have drawn or set any sequence.
 func (c *Client) DiscardSequences() { c.drewAt = c.engine.now() }
+
+// Drew keeps those of some sequences from serving anyone. The client may have set one to the very end of a cache, which need not show.
+func (c *Client) Drew(sequences []uint32) {
+	for _, oid := range sequences {
+		c.engine.passedDraw(oid).store(c.engine.now())
+	}
+}
+
+// passedDraw is when a statement that passed through has last used a sequence, or one that shares its place.
+func (e *Engine) passedDraw(oid uint32) *instant { return &e.passedDraws[int(oid)%len(e.passedDraws)] }
 
 func (c *Client) park(v *verdict) {
 	row := &c.row

@@ -64,21 +64,22 @@ type Engine struct {
 	patience                flush.Patience
 	planPanics, flushPanics *contain.Place
 
-	cache     cache
-	spellings spellings
-	studies   studies
-	checks    checks
-	queues    queues
-	searches  searches
-	waits     waits
-	lookout   flush.Lookout
-	load      load
-	work      batch.WorkMeter
-	stats     statsLog
-	passed    passedLog
-	switches  switches
-	spacing   spacing
-	held      atomic.Int64 // by all clients; see holdReplies
+	cache       cache
+	spellings   spellings
+	studies     studies
+	checks      checks
+	queues      queues
+	searches    searches
+	waits       waits
+	lookout     flush.Lookout
+	passedDraws [1021]instant
+	load        load
+	work        batch.WorkMeter
+	stats       statsLog
+	passed      passedLog
+	switches    switches
+	spacing     spacing
+	held        atomic.Int64 // by all clients; see holdReplies
 
 	// schemaChanged is when DDL last passed through this node.
 	schemaChanged instant

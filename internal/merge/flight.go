@@ -255,6 +255,9 @@ func (f *flight) recover(next batch.Recovery[*row], result *flush.Result) {
 		r.Guard = 0
 	}
 	f.suspects = append(f.suspects, next.Alone...)
+	if result.Wary && result.Named && len(next.Blocked) == 1 { // so short a wait shows nothing, and by itself the row can have a longer
+		next.Blocked, next.Again = nil, append(next.Again, batch.Group[*row]{Rows: next.Blocked, Care: batch.Careful})
+	}
 	for _, r := range next.Blocked {
 		switch r.obstacle = noneKnown; {
 		case r.blamed().shape.Shape == result.LockedOut:

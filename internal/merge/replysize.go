@@ -6,6 +6,7 @@ import "sync/atomic"
 type replySize struct {
 	kilobytes atomic.Int32
 	loud      atomic.Bool   // the notices alone were huge, or all replies of a unit or flush
+	held      atomic.Int64  // see holdReplies
 	loudRows  atomic.Uint32 // that have come since
 }
 
@@ -34,8 +35,9 @@ func (s *replySize) streams() bool {
 // hasGrown reports whether its form's replies have become huge since a row parked.
 func (r *row) hasGrown() bool { return r.reply.loud.Load() && !r.measures }
 
-// maxHeldReplies is how many bytes of units' huge results may wait for their clients to read them. Beyond that, such units stream theirs.
-const maxHeldReplies = 8 << 20
+// maxHeldReplies is how many bytes of one form's huge results of units may wait for their clients to read them. Beyond that, its units stream theirs.
+// While all forms together have over maxAllHeld, each may have half as much.
+const maxHeldReplies, maxAllHeld = 8 << 20, 32 << 20
 
 // So few units over maxUnitReplies fit a batch that they always do. Copying their results would outrun the collector.
 const maxUnitReplies = 256 << 10
@@ -47,14 +49,19 @@ func (r *row) holdReplies() {
 		size += int64(len(m.row.Reply))
 	}
 	if size > hugeRow {
-		r.held += size
+		r.held, r.heldFor = size, r.reply
+		r.reply.held.Add(size)
 		r.waiter.engine.held.Add(size)
 		r.noteBacklog()
 	}
 }
 
 func (r *row) noteBacklog() {
-	if r.held > maxUnitReplies || r.held > 0 && r.waiter.engine.held.Load() > maxHeldReplies {
+	if r.held == 0 {
+		return
+	}
+	own, all := r.heldFor.held.Load(), r.waiter.engine.held.Load()
+	if r.held > maxUnitReplies || own > maxHeldReplies || all > maxAllHeld && own > maxHeldReplies/2 {
 		r.reply.noteHuge()
 	}
 }
@@ -63,6 +70,7 @@ func (r *row) noteBacklog() {
 func (c *Client) Answered() {
 	if c.row.held > 0 {
 		c.engine.held.Add(-c.row.held)
-		c.row.held = 0
+		c.row.heldFor.held.Add(-c.row.held)
+		c.row.held, c.row.heldFor = 0, nil
 	}
 }

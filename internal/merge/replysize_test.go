@@ -23,3 +23,20 @@ func TestWideUnitsStreamOnlyBehindABacklog(t *testing.T) {
 		t.Error("it does not stream beyond the bound")
 	}
 }
+
+func TestBacklogOfOneFormStreamsNoOther(t *testing.T) {
+	e := new(Engine)
+	commit := func(form *replySize) {
+		c := e.NewClient(absentSession{})
+		c.row.Reply, c.row.reply, c.row.outcome, c.row.unit = make([]byte, maxUnitReplies), form, Committed, new(unit)
+		c.row.unit.list = []*member{{row: &c.row}}
+		c.row.giveBack()
+	}
+	stalled, other := new(replySize), new(replySize)
+	for range 2 * maxAllHeld / maxUnitReplies {
+		commit(stalled)
+	}
+	if commit(other); !stalled.streams() || other.streams() {
+		t.Error("only the form whose clients do not read should stream")
+	}
+}

@@ -26,8 +26,9 @@ type row struct {
 	binding   *plan.Binding
 	reply     *replySize
 	bytes     int
-	expected  int           // bytes of results
-	held      int64         // see holdReplies
+	expected  int   // bytes of results
+	held      int64 // see holdReplies
+	heldFor   *replySize
 	arrived   time.Duration // or came back from a wait for a backend
 	pause     time.Duration // that its client usually makes between inserts
 	blockedAt time.Duration // when it was first given back for a lock; zero if it has not been

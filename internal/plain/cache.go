@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"hash/maphash"
+	"runtime/debug"
 	"slices"
+	"sync"
 	"sync/atomic"
 )
 
@@ -74,8 +76,10 @@ type cache struct {
 // shared is the one cache of all Provers, so that its limits hold for any number of databases.
 var shared atomic.Pointer[cache]
 
+var weightLimit = sync.OnceValue(func() int64 { return min(maxWeight, debug.SetMemoryLimit(-1)/8) })
+
 func sharedCache() *cache {
-	if c := shared.Load(); c == nil || c.weight.Load() > maxWeight {
+	if c := shared.Load(); c == nil || c.weight.Load() > weightLimit() {
 		shared.CompareAndSwap(c, new(cache))
 	}
 	return shared.Load()

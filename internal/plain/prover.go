@@ -17,6 +17,7 @@ type Prover struct {
 
 	generation atomic.Uint64 // changes when verdicts must be made again
 	changes    atomic.Uint64
+	size       atomic.Int64
 
 	wide sync.Mutex // held while keys are read that may stand for all tables
 
@@ -75,7 +76,7 @@ func (p *Prover) judge(c claim) (*Verdict, []input) {
 	if w.Kinds.Has(DrawsAny) {
 		w.Kinds |= Draws
 	}
-	v := &Verdict{State: w.State, Work: work, Level: w.level(), Cause: cmp.Or(w.cause, w.latent), claim: c, objects: w.reached, path: w.path, loads: w.loads, missing: w.missing, generation: p.generation.Load()}
+	v := &Verdict{State: w.State, Work: work, Typed: w.typed, Level: w.level(), Cause: cmp.Or(w.cause, w.latent), claim: c, objects: w.reached, path: w.path, loads: w.loads, missing: w.missing, generation: p.generation.Load()}
 	if v.Kinds &^= escapes | miscounts | resumes | queries | varies; len(w.missing) > 0 {
 		v.Unread, v.Level, v.Kinds = true, Owner, v.Kinds|Unseen
 		v.Cause = cmp.Or(w.cause, Cause{Why: "names what has not been looked up"})
@@ -224,10 +225,10 @@ func (p *Prover) drop(o *object) {
 func (p *Prover) store(objects []*object, began Moment) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.objects == nil {
-		p.objects = map[catalog.Key]*object{}
+	if p.objects == nil || len(p.objects) >= maxObjects {
+		p.empty()
 	}
-	p.makeRoom()
+	defer func() { p.size.Store(int64(len(p.objects))) }()
 	for _, o := range objects {
 		switch old := p.objects[o.key]; {
 		case old == nil:
@@ -244,12 +245,21 @@ func (p *Prover) store(objects []*object, began Moment) {
 	}
 }
 
-// makeRoom counts as a change, since a plan may rest on what it drops.
-func (p *Prover) makeRoom() {
-	if len(p.objects) < maxObjects {
-		return
-	}
+// Size returns how many definitions it had when it last stored any.
+func (p *Prover) Size() int { return int(p.size.Load()) }
+
+// Empty drops all definitions.
+func (p *Prover) Empty() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.empty()
+}
+
+// empty counts as a change, since a plan may rest on what it drops.
+func (p *Prover) empty() {
 	for _, o := range p.objects {
 		p.forget(o)
 	}
+	p.objects = map[catalog.Key]*object{}
+	p.size.Store(0)
 }

@@ -159,6 +159,8 @@ type Verdict struct {
 
 	// Unread is set on an Owner only for want of definitions, which Refresh reads.
 	Unread bool
+	// Typed has the types of variables that are not built in, and the row types of the tables that they are taken from.
+	Typed []uint32
 	// Work is set if the verdict comes from Study.
 	Work *Work
 

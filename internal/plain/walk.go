@@ -36,6 +36,7 @@ type walk struct {
 // survey is what the walks of one proof share.
 type survey struct {
 	*Prover
+	typed   []uint32 // see Verdict.Typed
 	claim   claim
 	work    *Work // nil unless the claim has a root
 	reached []*object
@@ -273,6 +274,9 @@ func (w *walk) visit(key catalog.Key, u use) {
 		w.Kinds |= KeepsTypes | KeepsPath
 	case w.inDomain() && u.has(typed|coerce) && (o.many || o.namesakes > 0 || takesNames.MatchString(key.Name)):
 		w.Kinds |= KeepsStyle
+	}
+	if u.has(declare) && !w.Kinds.Has(KeepsPath) { // which leaves its backend to nobody
+		include(&w.typed, o.types...)
 	}
 	if u.has(declare) && (key.Schema == "" || key.Schema == "pg_temp") {
 		include(&w.Declares, key.Name)

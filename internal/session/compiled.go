@@ -25,6 +25,11 @@ type compiled struct {
 	profile   *profile          // under which it has read the bodies in domains' checks, if that matters
 	declared  map[string]uint32 // the types of variables, each with the client that first met it
 	made      map[string]bool   // the names of the temporary objects that it has had
+
+	// See declared.go.
+	typeOIDs          []uint32
+	roles             []string
+	typedAt, rightsAt plain.Moment
 }
 
 const (
@@ -69,6 +74,9 @@ func (s *session) noteCompiled(v *plain.Verdict) {
 		kept.made[name] = true
 	}
 	l.unfit = l.unfit || len(kept.declared)+len(kept.made) > maxTypeNames
+	if len(v.Typed) > 0 && !l.unfit {
+		s.noteDeclared(kept, v)
+	}
 	if v.Kinds.Has(plain.KeepsTypes) && !v.Unread && !l.unfit && !slices.Contains(kept.types, v) {
 		kept.types = append(kept.types, v)
 		l.unfit = len(kept.types) > maxTypes
@@ -171,7 +179,7 @@ func (s *session) compilesAlike(n need) bool {
 		return false
 	}
 	changed, err := s.refresh(s.askCatalog, since, kept.types)
-	return !changed && err == nil && !slices.ContainsFunc(kept.types, stale)
+	return !changed && err == nil && !slices.ContainsFunc(kept.types, stale) && s.keepsRights(kept, since)
 }
 
 // quietSince returns a moment between which and the client's request no relation has changed. The backend is idle.

@@ -55,9 +55,10 @@ func (s *session) conclude() error {
 func (s *session) endLease(synced bool) error {
 	l := s.link
 	l.inFlight = inFlight{}
-	if s.setRunning(nil); l.reach.Kinds.Has(plain.Draws | plain.DrawsAny | plain.Unseen) {
+	if s.setRunning(nil); l.reach.Kinds.Has(plain.DrawsAny | plain.Unseen) {
 		s.merger.DiscardSequences()
 	}
+	s.merger.Drew(l.reach.Sequences)
 	var err error
 	if proof, ok := s.lease.Proof(); !ok || !s.leavesOnlyDraws() {
 		err = s.save()

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -126,7 +127,7 @@ func (s *session) relayError(o *op, e *wire.Error, body []byte) {
 	} else if o.outrunsText() {
 		s.out = s.out[:s.startOfLast(wire.MsgCommandComplete)]
 	}
-	if l.lone == loneQuery { // and describes no rows of an insert if it has none
+	if l.lone == loneQuery && !s.failsInResult(e) { // and describes no rows of an insert if it has none
 		s.out = trimReplies(s.out, wire.MsgRowDescription)
 	}
 	if o.reason != nil && e.Code == "26000" {
@@ -158,4 +159,10 @@ func trimReplies(out []byte, types ...byte) []byte {
 		}
 	}
 	return out[:keep]
+}
+
+// failsInResult reports whether an insert has run, and its result has a character that its client's encoding lacks.
+func (s *session) failsInResult(e *wire.Error) bool {
+	return e.Field(wire.FieldRoutine) == "report_untranslatable_char" && e.Field(wire.FieldContext) == "" &&
+		s.param("client_encoding") != s.param("server_encoding") && !bytes.Contains(bytes.ToLower(s.query.SQL), []byte("convert"))
 }

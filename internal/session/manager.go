@@ -5,6 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,6 +90,7 @@ type database struct {
 	plain.Prover
 	customs   carry.Customs
 	lull      lull
+	withheld  withheld
 	reading   chan struct{} // full while a session reads definitions
 	turns     atomic.Uint64 // at that, so far
 	changed   atomic.Int64  // the plain.Moment of the last DDL through this node
@@ -217,6 +220,26 @@ func (m *Manager) catalog(name string) *database {
 		m.catalogs[name].Vouch(m.vouched)
 	}
 	return m.catalogs[name]
+}
+
+// trimCatalogs empties the largest catalogs but one, while all together have too many definitions.
+func (m *Manager) trimCatalogs(spared *database) {
+	const most, limitEach = 1 << 20, 2 << 10 // each takes about a quarter of that
+	m.mu.Lock()
+	all := slices.Collect(maps.Values(m.catalogs))
+	m.mu.Unlock()
+	sizes, excess := map[*database]int{}, -int(min(most, debug.SetMemoryLimit(-1)/limitEach))
+	for _, d := range all {
+		sizes[d] = d.Size()
+		excess += sizes[d]
+	}
+	slices.SortFunc(all, func(a, b *database) int { return sizes[b] - sizes[a] })
+	for _, d := range all {
+		if excess > 0 && d != spared {
+			d.Empty()
+			excess -= sizes[d]
+		}
+	}
 }
 
 // forgetUnusedCatalogs needs m.mu.

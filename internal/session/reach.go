@@ -330,7 +330,11 @@ func (s *session) refresh(ask catalog.Ask, since plain.Moment, verdicts []*plain
 	}
 	if !s.isForbidden() {
 		s.m.metrics.probes.catalog.Inc()
-		if changed, err = s.catalog.Refresh(ask, since, verdicts); !isDenial(err) {
+		before := s.catalog.Size()
+		if changed, err = s.catalog.Refresh(ask, since, verdicts); s.catalog.Size() > before {
+			s.m.trimCatalogs(s.catalog)
+		}
+		if !isDenial(err) {
 			return changed, err
 		}
 		s.forbidden = time.Now()

@@ -155,6 +155,9 @@ func (s *session) hold(bytes int) error {
 	if s.unread.cancelled.Load() {
 		ctx = atOnce()
 	}
+	if s.statementTimeout > 0 {
+		defer time.AfterFunc(s.statementTimeout, s.memory.Hurry).Stop()
+	}
 	return s.memory.HoldUnless(ctx.Done(), bytes)
 }
 

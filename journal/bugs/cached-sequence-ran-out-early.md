@@ -13,7 +13,13 @@ A table whose cached sequence is narrower than `bigint` has one flight at a time
 One writer then used 1.00 IDs a row, and four used 1.02 to 1.05.
 
 **Cost.** One or two more round trips for each flush of such a table. A narrow one has one flush at a time on each node, and shares no commit with other tables.
-Another connection's `setval` goes unseen if the sequence is back at the very end of the cache by the next flush. A direct connection never sees one.
+
+**Two faults of that fix,** found by a model testing it:
+
+| Case | Cause | Fix |
+|---|---|---|
+| `wrong-id-falls-behind-a-setval-to-the-end-of-a-cache` | Such a `setval` leaves the last value as it was | It zeroes `log_cnt`, which the flush now reads too. A role without `SELECT` on the sequence sees only calls through its own node |
+| `wrong-cached-sequence-runs-out-although-nobody-else-draws`, `wrong-cache-is-lost-where-its-end-is-unknown` | A draw from any sequence dropped all caches, and so did an end that could not be read | Only a draw from that sequence does. A cache with no known end serves a client that has had it to itself, as it would directly |
 
 **Left open.** The cache is still lost when backends alternate: with several nodes, or other busy tables. Keeping it would make a client's IDs fall, which they never do directly.
 A transaction that passes through loses it too, since only `DISCARD SEQUENCES` hides its `currval()` from the backend's next client.

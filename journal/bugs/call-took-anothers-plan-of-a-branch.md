@@ -12,8 +12,7 @@ Case: `leak-merged-call-takes-anothers-plan-of-a-new-branch`. Found by the model
 
 **Cost.** A few look-ups in the server's caches for each flush that runs code; not measured. A client that had taken the branch loses it at once, where directly it keeps it until its plan goes.
 
-**Still open.** `leak-declared-type-outlives-a-revoked-schema`. A function with a `%TYPE` variable passes through, and its backend keeps that type until it closes. Putting rights into the type's version would close those backends at every `GRANT` of a role, which is plain use where roles are short-lived. That was judged on paper.
-
-`leak-kept-plan-outlives-a-revoked-built-in-function` is open too, and was not tried: the check reads no right to a built-in function, and no name of a search configuration.
+**Built-in functions.** `leak-kept-plan-outlives-a-revoked-built-in-function`. The check now also lists the named built-in functions and operators that the role may not run, and the search configurations if a body calls `to_tsvector`.
+A built-in function that only a cast calls is not covered. That left [declared types](declared-type-outlived-its-schema.md).
 
 **Test.** `TestFlushKeepsNoPlanOfABranchPastAChange`. Five of its six changes failed before; 15 and 18 drop a policy's plan themselves.

@@ -49,6 +49,9 @@ Flushes aimed at the 25 ms before the check, with the second transaction up to 3
 
 The machine's load more than doubled during the second runs, so they bound the cost only loosely.
 
-**Left open.** That millisecond; a session with another `deadlock_timeout` than the flush's role has, or one far below a second; and a check that the server runs late.
+A server-wide `deadlock_timeout` of 200 ms passed between two looks: `wrong-flush-closes-a-deadlock-under-a-servers-short-deadlock-timeout`. A look now lasts a fifth of that timeout, and a flush waits for two fifths at most.
+So such a server's locks are listed more often. The case was then right on 18. It aims at a few milliseconds, and is not kept; `TestShortDeadlockTimeoutHasMoreLooks` is.
+
+**Left open.** That millisecond; a session with another `deadlock_timeout` than the flush's role has; and a check that the server runs late.
 
 **Test.** `TestFlushMakesNoBystanderADeadlocksVictim`, with upserts, updates, a trigger, a new key, a parent and units.

@@ -23,6 +23,10 @@ With only the test of what waits, the first case peaked at 265 to 285 MB in thre
 A burst of units over 256 KB can outlast its clients' timeouts while it waits for backends.
 A suspect that may raise a notice runs in its session.
 
-**Still open before PostgreSQL 17.** Nothing on those servers ends a flush that waits for its Sync. A stopped node so kept the keys of any row whose trigger has a `RAISE`: `hang-stopped-node-keeps-the-keys-of-a-wholly-sent-flush`, which a model testing a stopped node found. That is the likelier harm, so flushes do not wait there.
+**Before PostgreSQL 17** nothing ends a flush that waits for its Sync, so a stopped node kept its keys, and at first flushes did not wait there. But those servers do end an idle block.
+So the flush sends `BEGIN` behind its rows, with an idle timeout of 5 s, reads its replies, and then sends `COMMIT`. `hang-flush-that-waits-for-its-replies-keeps-its-keys` tests that the keys come free. The first case depends on the collector's timing, and is not kept.
+
+**One table's backlog hit others.** Found by a model testing this fix. The 8 MiB were counted for the whole node, so clients that had stopped reading sent every table's wide units to their sessions. In one run of two, a burst of 600 then got 57014.
+They are now counted for each form, and halved while all together hold over 32 MiB. Many such forms can so hold more than before. `TestBacklogOfOneFormStreamsNoOther` shows it.
 
 **Tests.** `TestBatchWithUnforeseenRepliesRunsRowByRow`, `TestUnitsWithHugeResultsRunAlone` and `TestWideUnitsStreamOnlyBehindABacklog`.

@@ -11,6 +11,8 @@ takes half of what is left at most, and its other rows follow in the same flight
 
 **Cost.** Such a table's batches are smaller, also when its rows in fact share a partition.
 
-**Left open.** Tables that are partitioned only by ranges of time are exempt, since their rows nearly always share one. A backfill over a thousand of those is not counted, nor is what functions and foreign keys lock, nor indexes that only partitions have.
+**Left open.** Tables that are partitioned only by ranges of time are exempt, since their rows nearly always share one. A backfill over a thousand of those is not counted, nor is what functions and foreign keys lock.
+
+**Indexes that only partitions have** were not counted at first: `wrong-flushes-over-partitions-with-own-indexes-fill-the-lock-table`. Each row now counts as many as any partition has. That case was right in one run on 18, and is not kept either.
 
 **Test.** `TestFlushKeepsToItsPartOfTheLockTable`. The case takes 40 s, and is not kept.

@@ -81,9 +81,6 @@ func TestBatchWithUnforeseenRepliesRunsRowByRow(t *testing.T) {
 	}, func(t *testing.T, b burst) {
 		schema := fmt.Sprintf("CREATE TABLE t (k int PRIMARY KEY, n int, v text); INSERT INTO t VALUES (0, 0, ''); INSERT INTO t SELECT generate_series(1, %d), 0, repeat('~', %d)", b.rows, b.size)
 		eachStage(t, []string{schema, b.setUp}, func(t *testing.T, s *stage) {
-			if s.count("SELECT count(*) FROM pg_settings WHERE name = 'transaction_timeout'") == 0 {
-				t.Skip("before PostgreSQL 17 no flush waits for its replies; test/known has the open cases")
-			}
 			update := func(k int) harness.Step {
 				return harness.Extended("UPDATE t SET n = n + 1 WHERE k = $1 "+b.returning, k)
 			}

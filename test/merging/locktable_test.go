@@ -21,8 +21,8 @@ func TestFlushKeepsToItsPartOfTheLockTable(t *testing.T) {
 		partitions, locksEach = 230, 8
 		schema                = `CREATE TABLE t (k int, a int UNIQUE) PARTITION BY LIST (a);
 			DO $$ BEGIN
-				FOR i IN 1..6 LOOP CREATE INDEX ON t (k); END LOOP;
-				FOR i IN 1..240 LOOP EXECUTE format('CREATE TABLE t%s PARTITION OF t FOR VALUES IN (%1$s)', i); END LOOP;
+				CREATE INDEX ON t (k);
+				FOR i IN 1..240 LOOP EXECUTE format('CREATE TABLE t%s PARTITION OF t FOR VALUES IN (%1$s)' || repeat('; CREATE INDEX ON t%1$s (k)', 5), i); END LOOP;
 			END $$`
 	)
 	eachUsualServer(t, func(t *testing.T, s *stage) {

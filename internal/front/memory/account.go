@@ -45,6 +45,7 @@ type Account struct {
 	table       table
 	strikes     int
 	checks      int // that have found it holding
+	hurried     bool
 	closed      bool
 }
 
@@ -87,6 +88,15 @@ func (a *Account) HoldUnless(cancelled <-chan struct{}, n int) error {
 		return net.ErrClosed
 	}
 	return nil
+}
+
+// Hurry lets a waiting message take the bypass although its table is stuck. Its request must then not wait for a lock.
+func (a *Account) Hurry() {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	if a.hurried = a.turn != nil; a.hurried {
+		a.share.serve()
+	}
 }
 
 // ask returns what to wait for, if anything.

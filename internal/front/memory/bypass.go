@@ -45,7 +45,7 @@ func (s *share) serveBypass() {
 	for _, t := range slices.Clone(s.turns) {
 		for _, a := range slices.Clone(t.queue) {
 			fits := func(used, eighths int) bool { return used == 0 || used+a.wants <= by.size/8*eighths }
-			if !s.stuck[a.table] && fits(tables[a.table], 1) && fits(logins[a.key], 4) && fits(databases[a.key.Database], 6) && fits(by.used, 8) {
+			if (!s.stuck[a.table] || a.hurried) && fits(tables[a.table], 1) && fits(logins[a.key], 4) && fits(databases[a.key.Database], 6) && fits(by.used, 8) {
 				s.leave(a)
 				by.join(a)
 				by.resize(a, a.wants)

@@ -134,5 +134,5 @@ func (s *share) leave(a *Account) {
 	if s.resize(a, 0); a.tenant.used == 0 && len(a.tenant.queue) == 0 {
 		delete(s.tenants, a.key)
 	}
-	a.share, a.tenant, a.strikes, a.checks = nil, nil, 0, 0
+	a.share, a.tenant, a.strikes, a.checks, a.hurried = nil, nil, 0, 0, false
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
@@ -88,6 +89,7 @@ func (n *Names) Prove(s Server, ask *Ask, t *Table, events Events, d sqltext.Dia
 	for i, v := range verdicts {
 		if *works[i] = v.Work; v.Work.Refusal.Why == "" {
 			watch.Join(v.Work.Watch)
+			watchSearches(watch, v.Work)
 			relations = slices.Concat(relations, v.Work.Relations, v.Work.Sequences)
 		}
 	}
@@ -114,6 +116,13 @@ func (n *Names) Prove(s Server, ask *Ask, t *Table, events Events, d sqltext.Dia
 		return "", cmp.Or(err, ErrChanging)
 	}
 	return digest + " OPERATOR(pg_catalog.=) " + sqltext.QuoteLiteral(value) + strings.Join(slices.Sorted(slices.Values(conditions)), ""), nil
+}
+
+// watchSearches adds the text search configurations, if a plan of some work may hold one that it has found by name.
+func watchSearches(watch catalog.Watch, work *plain.Work) {
+	if slices.ContainsFunc(work.Calls, func(call plain.Call) bool { return strings.HasSuffix(call.Name, "to_tsvector") }) {
+		watch.Add("pg_ts_config", "true", "true")
+	}
 }
 
 // watchTypes adds those of t's columns, whose labels a function may spell without naming them.
@@ -149,6 +158,9 @@ func (n *Names) readReached(query Query, t *Table, relations []uint32) (err erro
 	written := n.tables(func(t *plain.Table) bool { return t.Inserts || t.Updates })
 	for i, oid := range append(written, n.tables(func(t *plain.Table) bool { return len(t.Lookups) > 0 })...) {
 		reached, err := readTable(query, strconv.Itoa(int(oid)))
+		if wire.HasCode(err, wire.CodeLockTimeout) { // not every row need reach it, and the texts only feed guards
+			reached, err = Reread(query, &Table{OID: oid})
+		}
 		if err != nil {
 			return err
 		}

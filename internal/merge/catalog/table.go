@@ -34,7 +34,7 @@ var expand = strings.NewReplacer(
 	"{{version of r}}", asClient(VersionOfR), "{{index matters}}", indexMatters, "{{sequence}}", sequenceSQL, "{{casts}}", castsSQL,
 	"{{decodable}}", decodableSQL, "{{unknown columns}}", unknownColumnsSQL, "{{extension of p}}", extensionSQL,
 	"{{relation of name}}", asClient("to_regclass(name)::oid")+"::oid", "{{type of name}}", asClient("to_regtype(name)::oid")+"::oid",
-	"{{schemas}}", asClient("current_schemas(true)")+"::name[]",
+	"{{printed}}", "(SELECT oid FROM named WHERE printed)", "{{schemas}}", asClient("current_schemas(true)")+"::name[]",
 ).Replace
 
 // decodableSQL is true if a logical slot could read what this transaction writes. The list of slots would not tell:
@@ -93,6 +93,7 @@ type Table struct {
 	Checks      []string // the conditions of its enforced CHECK constraints
 	Keys        []Key
 	Indexed     []int // the number of each index's first column. It is only a hint, and no part of Version or Fingerprint.
+	MostIndexes int   // that the table or a partition has; such a hint too
 	Triggers    []Trigger
 	ForeignKeys []ForeignKey // those that are enforced and have no PERIOD
 }

@@ -5,9 +5,9 @@
 --
 -- The catalogs' statistics say little about a table with thousands of partitions,
 -- so there are no joins to misplan: only look-ups by a key, or by an array of keys.
--- No partition is locked.
+-- No partition is locked. Nor is a table that has a zero before its OID, since its expressions are then not printed.
 WITH RECURSIVE named AS (
-  SELECT CASE WHEN name ~ '^[0-9]' THEN name::oid ELSE {{relation of name}} END AS oid FROM (SELECT $1 OFFSET 0) asked(name)
+  SELECT CASE WHEN name ~ '^[0-9]' THEN name::oid ELSE {{relation of name}} END AS oid, name !~ '^0' AS printed FROM (SELECT $1 OFFSET 0) asked(name)
 ), target AS (
   SELECT oid, relname, relnamespace, relkind, relrowsecurity, relispartition, relhassubclass,
          coalesce(pg_catalog.pg_partition_root(oid)::oid, oid) AS root, pg_catalog.row_security_active(oid) AS secured
@@ -83,7 +83,7 @@ WITH RECURSIVE named AS (
   -- Those with an attnum run only when that column takes its default. Printing with a relation waits for its lock.
   SELECT CASE WHEN attgenerated = '' THEN 'the default of column ' ELSE 'generated column ' END || attname,
          CASE WHEN attgenerated = '' THEN attnum END, adbin::text,
-         pg_catalog.pg_get_expr(adbin, CASE WHEN attgenerated = '' THEN 0 ELSE attrelid END)
+         pg_catalog.pg_get_expr(adbin, CASE WHEN attgenerated = '' THEN 0 ELSE {{printed}} END)
   FROM columns WHERE adbin IS NOT NULL
   UNION ALL
   SELECT 'the default of domain ' || typname, attnum, typdefaultbin::text, pg_catalog.pg_get_expr(typdefaultbin, 0)
@@ -94,7 +94,7 @@ WITH RECURSIVE named AS (
   WHERE adrelid = ANY ((SELECT oids FROM members)::oid[]) AND adrelid <> (SELECT oid FROM target)
     AND (SELECT attgenerated <> '' FROM pg_catalog.pg_attribute WHERE attrelid = adrelid AND attnum = adnum)
   UNION ALL
-  SELECT 'constraint ' || conname, NULL, conbin::text, pg_catalog.pg_get_expr(conbin, conrelid) FROM own_constraints WHERE contype = 'c'
+  SELECT 'constraint ' || conname, NULL, conbin::text, pg_catalog.pg_get_expr(conbin, {{printed}}) FROM own_constraints WHERE contype = 'c'
   UNION ALL
   SELECT 'constraint ' || conname, NULL, conbin::text, '' FROM constraints WHERE conbin IS NOT NULL AND NOT own AND coninhcount = 0
   UNION ALL
@@ -104,7 +104,7 @@ WITH RECURSIVE named AS (
   SELECT DISTINCT 'the partition key', NULL::int2, partexprs::text, '' FROM partition_keys WHERE partexprs IS NOT NULL
   UNION ALL
   SELECT 'policy ' || polname, NULL, pg_catalog.concat(polqual::text, polwithcheck::text),
-         pg_catalog.concat(pg_catalog.pg_get_expr(polqual, polrelid), pg_catalog.pg_get_expr(polwithcheck, polrelid))
+         pg_catalog.concat(pg_catalog.pg_get_expr(polqual, {{printed}}), pg_catalog.pg_get_expr(polwithcheck, {{printed}}))
   FROM pg_catalog.pg_policy WHERE polrelid = (SELECT oid FROM target WHERE secured) AND polcmd <> 'd'
 ), obstacles(text) AS (
   SELECT pg_catalog.min(relname::text) || cause FROM (
@@ -221,7 +221,7 @@ SELECT pg_catalog.json_build_object(
   'expressions', ARRAY(
     SELECT pg_catalog.json_build_object('place', place, 'column', attnum, 'text', text, 'tree', tree)
     FROM expressions ORDER BY place, attnum, tree),
-  'checks', ARRAY(SELECT pg_catalog.pg_get_expr(conbin, conrelid) FROM own_constraints WHERE contype = 'c' ORDER BY oid),
+  'checks', ARRAY(SELECT pg_catalog.pg_get_expr(conbin, {{printed}}) FROM own_constraints WHERE contype = 'c' AND (SELECT printed FROM named) ORDER BY oid),
   'keys', ARRAY(
     SELECT pg_catalog.json_build_object('constraint', name, 'plain', exact AND whole, 'exact', exact, 'columns', columns,
       'excludes', indisexclusion, 'nullsMeet', indnullsnotdistinct, 'computed', CASE WHEN tree IS NOT NULL THEN pg_catalog.json_build_object('tree', tree) END)
@@ -242,7 +242,9 @@ SELECT pg_catalog.json_build_object(
         LATERAL (SELECT pg_catalog.has_schema_privilege(p.relnamespace, 'USAGE') AND NOT pg_catalog.row_security_active(p.oid)) AS r(nameable)
       WHERE p.oid = confrelid)
     FROM own_constraints WHERE contype = 'f' AND NOT period ORDER BY oid),
-  'indexed', ARRAY(SELECT indkey[0] FROM pg_catalog.pg_index WHERE indrelid = t.oid ORDER BY indexrelid))
+  'indexed', ARRAY(SELECT indkey[0] FROM pg_catalog.pg_index WHERE indrelid = t.oid ORDER BY indexrelid),
+  'mostIndexes', (SELECT pg_catalog.max(n) FROM (
+    SELECT pg_catalog.count(*) FROM pg_catalog.pg_index WHERE indrelid = ANY ((SELECT oids FROM members)::oid[]) GROUP BY indrelid) each(n)))
 FROM target t
 UNION ALL
 SELECT 'null' FROM named WHERE oid IS NULL

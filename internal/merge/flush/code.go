@@ -96,11 +96,11 @@ func (b *Backend) checked(t *Table) {
 	b.ran.unchecked = slices.DeleteFunc(b.ran.unchecked, func(other *Table) bool { return other == t })
 }
 
-// vouchForCode loses the backend unless all that it has run was proved. A function that was replaced has been
+// vouchForCode loses the backend unless all that it has run was proved. A function that is new or replaced has been
 // rolled back, but may have left a lock or anything else in the session.
 func (b *Backend) vouchForCode() {
 	for _, t := range b.ran.unchecked {
-		b.lost = b.lost || b.Verify(t, t.Verified()) != nil
+		b.lost = b.lost || b.Verify(t, t.Verified()) != nil && (t.runsCode || b.lost || b.mayHaveNewCode(t))
 	}
 	clear(b.ran.unchecked)
 	b.ran.unchecked = b.ran.unchecked[:0]

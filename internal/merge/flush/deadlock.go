@@ -1,6 +1,7 @@
 package flush
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -18,7 +19,7 @@ import (
 const (
 	// waryWait is the shortest lock_timeout.
 	waryWait = time.Millisecond
-	// lookLasts is how long a look at the server's locks serves.
+	// lookLasts is how long a look at the server's locks serves, unless deadlock_timeout is under five times that.
 	lookLasts = 200 * time.Millisecond
 	// restPerLock spaces the looks at a server with many, so that they take a small part of the time.
 	restPerLock = 50 * time.Microsecond
@@ -28,19 +29,20 @@ const (
 type Lookout struct{ last atomic.Pointer[look] }
 
 type look struct {
-	at    time.Duration
-	held  map[uint32]bool // the relations that lookStatement has returned
-	locks int             // of the whole server
+	at      time.Duration
+	held    map[uint32]bool // the relations that lookStatement has returned
+	timeout time.Duration   // deadlock_timeout
+	locks   int             // of the whole server
 }
 
 // isDue reports whether it is time for the next look.
 func (l *look) isDue(now time.Duration) bool {
-	return l == nil || now >= l.at+max(lookLasts, time.Duration(l.locks)*restPerLock)
+	return l == nil || now >= l.at+max(min(lookLasts, cmp.Or(l.timeout/5, lookLasts)), time.Duration(l.locks)*restPerLock)
 }
 
 // lookStatement returns the relations that waiting sessions do more than read, in each database where one will soon look for a
 // deadlock, or may be late in that. If one is among $1, it shortens the transaction's waits. It returns none if the operator's
-// flush-lock-wait, $2, is so long that a look could come unforeseen in any case. A further row has the count of all locks.
+// flush-lock-wait, $2, is so long that a look could come unforeseen in any case. Two further rows have the count of all locks, and that timeout.
 var lookStatement = Statement{SQL: `WITH listed AS (
   SELECT pid, database, relation, locktype, waitstart, mode, granted FROM pg_catalog.pg_lock_status()
 ), locks AS (
@@ -55,7 +57,8 @@ var lookStatement = Statement{SQL: `WITH listed AS (
 )
 SELECT relation, CASE WHEN relation OPERATOR(pg_catalog.=) ANY ($1) THEN pg_catalog.set_config('lock_timeout', $3, true) END FROM held
 WHERE relation IS NOT NULL AND database OPERATOR(pg_catalog.=) ANY (SELECT database FROM held WHERE pid OPERATOR(pg_catalog.=) ANY (SELECT pid FROM due))
-UNION ALL SELECT pg_catalog.count(*)::pg_catalog.oid, 'all' FROM listed`,
+UNION ALL SELECT pg_catalog.count(*)::pg_catalog.oid, 'all' FROM listed
+UNION ALL SELECT (pg_catalog.date_part('epoch', pg_catalog.current_setting('deadlock_timeout')::pg_catalog.interval) OPERATOR(pg_catalog.*) 1e3)::pg_catalog.int4::pg_catalog.oid, 'timeout'`,
 	Params: []uint32{pgtype.OIDArrayOID, pgtype.TextOID, pgtype.TextOID},
 }
 
@@ -66,6 +69,10 @@ func (p *program) readyToWait() {
 	if p.mayCloseCircle() {
 		last := job.Lookout.last.Load()
 		outdated = last.isDue(job.Now)
+		if last != nil && p.backend.patience.Lock < last.timeout && job.LockWait > last.timeout*2/5 { // a look sees no further ahead
+			job.LockWait = max(waryWait, last.timeout*2/5)
+			p.set("lock_timeout", milliseconds(job.LockWait))
+		}
 		wary = last != nil && job.Now < last.at+2*lookLasts && slices.ContainsFunc(p.tables, last.warnsOf)
 	}
 	if job.InTurn || wary && job.SharedKeys { // it could not outwait another flush's key
@@ -104,9 +111,12 @@ func (p *program) look() {
 			if !ok {
 				return errMismatch
 			}
-			if string(p.values[1]) == "all" {
+			switch string(p.values[1]) {
+			case "all":
 				seen.locks = oid
-			} else {
+			case "timeout":
+				seen.timeout = time.Duration(oid) * time.Millisecond
+			default:
 				seen.held[uint32(oid)] = true
 			}
 			return nil

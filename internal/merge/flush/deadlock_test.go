@@ -12,3 +12,9 @@ func TestManyLocksAreSeldomLookedAt(t *testing.T) {
 		}
 	}
 }
+
+func TestShortDeadlockTimeoutHasMoreLooks(t *testing.T) {
+	if l := (&look{timeout: 200 * time.Millisecond}); !l.isDue(40 * time.Millisecond) {
+		t.Error("a session could get near its check unseen")
+	}
+}

@@ -19,6 +19,7 @@ const (
 	codeUnique             = "23505"
 	codeCheck              = "23514"
 	codeExclusion          = "23P01"
+	codeIdleTimeout        = "25P03"
 	codeTransactionTimeout = "25P04"
 	codeSyntax             = "42601"
 	codeInternal           = "XX000"
@@ -43,7 +44,7 @@ func inClass(e *wire.Error, classes ...string) bool { return slices.Contains(cla
 // abortsCommit reports whether an error at Sync comes from a check or from limitTime, which precede the commit. Any other may have followed it.
 func abortsCommit(e *wire.Error) bool {
 	if e.Fatal() {
-		return e.Code == codeTransactionTimeout
+		return e.Code == codeTransactionTimeout || e.Code == codeIdleTimeout
 	}
 	return e.Code == wire.CodeLockTimeout || e.Code == codeLimit || inClass(e, classData, classIntegrity, classRollback, classSyntaxOrAccess)
 }
@@ -98,6 +99,9 @@ func (p *program) diagnose(f *failure) batch.Failure {
 	switch {
 	case errors.Is(f.err, errOverflow):
 		return batch.Failure{Cause: batch.TooWide}
+	case s.testsSequences && s.table.runsCode && refused && isLockWait(e):
+		s.table.shunTill.Store(int64(p.job.Now + time.Since(p.began) + time.Second))
+		return batch.Failure{Cause: batch.NoFault}
 	case s.role == forCheck && (!refused || isLockWait(e)):
 		cause := batch.TableChanged
 		if refused {

@@ -1,7 +1,7 @@
 // Package flush sends rows to PostgreSQL in one transaction, and finds out what became of them.
 //
 // A flush is a program (program.go): a list of steps that ends in the check of each table and one
-// Sync. It has no COMMIT statement, since only without one does an ERROR mean that nothing was
+// Sync. It has no COMMIT statement (but see replies.go), so an ERROR before the Sync means that nothing was
 // committed. Nothing counts as stored before ReadyForQuery.
 //
 // Its rows are cut into pieces (piece.go), and each piece goes in the cheapest of three encodings that suits it:
@@ -80,7 +80,7 @@ type Result struct {
 
 // TimedOut reports whether the server has rolled the flush back for lasting too long, as it does after a stall.
 func (r *Result) TimedOut() bool {
-	return r.End == batch.RolledBack && wire.HasCode(r.Err, codeTransactionTimeout)
+	return r.End == batch.RolledBack && (wire.HasCode(r.Err, codeTransactionTimeout) || wire.HasCode(r.Err, codeIdleTimeout))
 }
 
 // Flush runs job.
@@ -164,7 +164,7 @@ func (p *program) testAhead() {
 			p.check(t, nil)
 		}
 		for i := range p.shapes {
-			if s := &p.shapes[i]; s.Table == t && s.ample.SQL != "" {
+			if s := &p.shapes[i]; s.Table == t && s.ample.SQL != "" && int64(p.job.Now) >= t.shunTill.Load() {
 				if !s.locked { // the test locks the sequence, which an insert does only once it has its table
 					p.lock(s)
 				}

@@ -25,6 +25,7 @@ type program struct {
 	returned int  // how many rows it has returned
 	misfit   bool // a count or a row was wrong. If DDL is the reason, the table's check will fail.
 	room     *int // bytes that replies may still take, if they are counted; see replies.go
+	status   byte // at the last ReadyForQuery
 	current  ending
 	ended    []ending
 	values   [][]byte // of the last DataRow; they die at the next read
@@ -158,17 +159,24 @@ func (p *program) handle(typ byte, body []byte) (err error) {
 		p.notice(s, body)
 		return nil
 	case wire.MsgReadyForQuery:
+		if len(body) != 1 {
+			return errMismatch
+		}
+		p.status = body[0]
 		return p.end(s)
 	case wire.MsgParseComplete, wire.MsgBindComplete, wire.MsgDataRow, wire.MsgCommandComplete:
 	default:
 		return nil
 	}
-	if s.role == forCommit || (typ == wire.MsgParseComplete) != (s.parses != nil) {
+	if s.role == forCommit && typ == wire.MsgCommandComplete && string(body) == "COMMIT\x00" {
+		return nil
+	} else if s.role == forCommit || (typ == wire.MsgParseComplete) != (s.parses != nil) {
 		return errMismatch
 	}
 	switch {
 	case typ == wire.MsgBindComplete && !s.bindOnly:
 		p.bound = true
+		p.noteRun(s)
 		return nil
 	case typ == wire.MsgDataRow:
 		if p.returned++; s.onRow == nil {
@@ -199,6 +207,9 @@ func (p *program) notice(s *step, body []byte) {
 
 // fail takes an error. The server answers in order, so one that comes before the Sync has prevented the commit, even if it is fatal.
 func (p *program) fail(e *wire.Error) error {
+	if !isLockWait(e) {
+		p.noteRun(&p.steps[p.next])
+	}
 	switch s := p.steps[p.next]; {
 	case p.current.failure != nil:
 	case s.role != forCommit, abortsCommit(e):
@@ -224,7 +235,7 @@ func (p *program) skipToSync() {
 }
 
 func (p *program) end(s *step) error {
-	if s.role != forCommit || p.misfit && p.current.failure == nil {
+	if s.role != forCommit || p.misfit && p.current.failure == nil && (p.room == nil || *p.room >= 0) {
 		return errMismatch
 	}
 	p.ended = append(p.ended, p.current)

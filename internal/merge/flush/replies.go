@@ -7,9 +7,9 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
-// A flush holds its rows' results and notices until it has committed. If those could be too many, it sends its Sync only
+// A flush holds its rows' results and notices until it has committed. If those could be too many, it commits only
 // once it has read them. If they are, it drops them and rolls back, and the rows' sessions stream them.
-// It waits so only where the server would end it, or a stopped node would keep its keys locked.
+// The server must end it if the node stops meanwhile. One without transaction_timeout does so only for an idle block.
 
 // maxReplies is several times what a batch is expected to get.
 const maxReplies = 4 << 20
@@ -18,7 +18,11 @@ var errOverflow = errors.New("the batch's results and notices are too large")
 
 // commit ends the flush's transaction.
 func (p *program) commit() ending {
-	if p.backend.ServerEndsStuckFlushes() && p.mayOverflow() {
+	switch {
+	case !p.mayOverflow():
+	case !p.backend.ServerEndsStuckFlushes():
+		return p.commitAsBlock()
+	default:
 		if failure := p.readAhead(); failure != nil {
 			return ending{failure: failure}
 		}
@@ -44,13 +48,49 @@ func (p *program) readAhead() *failure {
 	if p.room = nil; failed != nil || !overflowed {
 		return failed
 	}
+	return p.overflow()
+}
+
+func (p *program) overflow() *failure {
 	for _, r := range p.rows {
 		r.Overflowed = r.Form.computed > 0
 	}
+	return p.undo(&failure{err: errOverflow})
+}
+
+func (p *program) undo(cause *failure) *failure {
 	p.misfit = false
 	p.call(&rollBack)
-	p.runHarmless() // if that fails, it has not committed either
-	return &failure{err: errOverflow}
+	if p.runHarmless(); p.status != wire.TxIdle { // it has not committed in any case
+		p.backend.lost = true
+	}
+	return cause
+}
+
+var beginBlock = Statement{SQL: "BEGIN", light: true}
+
+// commitAsBlock makes a block of the transaction, once its rows have run. Its COMMIT is judged like a Sync.
+func (p *program) commitAsBlock() ending {
+	p.set("idle_in_transaction_session_timeout", milliseconds(StuckAfter))
+	p.set("statement_timeout", []byte("0"))
+	p.call(&beginBlock)
+	p.sync()
+	p.room = new(maxReplies)
+	end := p.run()[0]
+	overflowed := *p.room < 0
+	if p.room = nil; p.status != wire.TxIdle && !end.committed() {
+		p.backend.lost = true
+	}
+	switch {
+	case end.failure != nil:
+		return end
+	case end.uncertain != nil: // no Sync commits a block
+		return ending{failure: &failure{err: p.backend.lose(end.uncertain)}}
+	case overflowed:
+		return ending{failure: p.overflow()}
+	}
+	p.out, p.steps = wire.AppendQuery(p.out, "COMMIT"), append(p.steps, step{role: forCommit})
+	return p.run()[1]
 }
 
 // dropsReply skips the next message if it is a result or a notice for which there is no room.

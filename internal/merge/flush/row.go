@@ -49,6 +49,7 @@ type Row struct {
 	apart  bool        // in that, it needs a statement of its own
 	exempt plan.Guards // and these cannot judge it
 
+	stay          *stay  // its client's; see caches.go
 	rank          uint64 // its key's prefix
 	claimedInVain bool   // see giveUpClaims
 
@@ -169,6 +170,13 @@ func (r *Row) HasPlainKey() bool {
 		default:
 			return (t.OID == pgtype.VarcharOID || t.OID == pgtype.BPCharOID) && bytes.HasSuffix(cell.Bytes, []byte(" "))
 		}
+	})
+}
+
+// Repeats reports whether two rows are one statement with the same values.
+func (r *Row) Repeats(other *Row) bool {
+	return r.Form.Shape == other.Form.Shape && slices.EqualFunc(r.Cells, other.Cells, func(a, b value.Cell) bool {
+		return a.Format == b.Format && (a.Bytes == nil) == (b.Bytes == nil) && bytes.Equal(a.Bytes, b.Bytes)
 	})
 }
 

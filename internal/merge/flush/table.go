@@ -46,6 +46,7 @@ type Table struct {
 	check              Statement
 	databaseCheck      string // the part of it that is the same for all tables
 	checkedReport      string // report with that part
+	condition          string // see Identity
 	runsCode, notifies bool
 
 	retired   atomic.Bool
@@ -54,6 +55,7 @@ type Table struct {
 	led       atomic.Int64  // when a check last came before the rows
 	warned    atomic.Int64  // see warnOthers
 	largeTill atomic.Int64  // soon after its last large flush
+	shunTill  atomic.Int64  // a sequence has been found locked, which its functions may not need
 	crowded   atomic.Int32  // see crowdedFlushes
 }
 
@@ -80,7 +82,7 @@ func (t *Table) Weight() int { return t.facts.Weight() + len(t.check.SQL) + 2*le
 
 // NewTable returns the Table for facts that were read at the given time.
 func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
-	t := &Table{facts: facts, runsCode: id.RunsCode, notifies: id.Notifies}
+	t := &Table{facts: facts, runsCode: id.RunsCode, notifies: id.Notifies, condition: cmp.Or(id.Condition, "true")}
 	t.verified.Store(int64(read))
 	// Each search_path gets its own statement, which the server would otherwise plan again at each change of it.
 	database := fmt.Sprintf("%s -- %x", failUnless(facts.SameCasts()+" AND "+facts.SameDecoding()+" AND "+facts.SameDefaults(), whyChecked), xxhash.Sum64String(facts.Context()))
@@ -90,7 +92,7 @@ func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 		relations = append(relations, plan.Regclass(oid))
 	}
 	name, table := sqltext.QuoteLiteral(id.Name.String()), plan.Regclass(facts.OID)
-	holds := cmp.Or(id.Condition, "true")
+	holds := t.condition
 	if id.Name.Name != "" {
 		holds = fmt.Sprintf("pg_catalog.to_regclass(%s) OPERATOR(pg_catalog.=) %s AND %s", name, table, holds)
 	}

@@ -4,7 +4,6 @@ A renamed text search configuration, as in to_tsvector('mine', ..), is missed li
 
 Who meets it: contrived, and only for planLife, a second. It shows on 30c8bcd7 and f9b920d too.
 Control: the first client does not take the branch.
-Shows by chance.
 """
 
 from rig import CONTROL, main, same

@@ -6,12 +6,10 @@ Control: the insert is in a transaction, and so passes through.
 import pathlib
 import re
 
-from rig import CONTROL, Skip, expect, main
+from rig import CONTROL, expect, main
 
 
 def case(site):
-    if site.version < 17:
-        raise Skip("no flush can wait for its replies on this server")
     server = site.postgres()
     server.sql(
         "CREATE TABLE t (bytes int)",

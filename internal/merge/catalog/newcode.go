@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"slices"
+	"strconv"
+)
+
+// Reread reads a table anew, without its expressions' texts and so without its lock.
+func Reread(query Query, t *Table) (*Table, error) {
+	return readTable(query, "0"+strconv.Itoa(int(t.OID)))
+}
+
+// RunsNoMoreThan reports whether a write to t can reach no function or type that is not built in, unless it could before.
+func (t *Table) RunsNoMoreThan(old *Table) bool {
+	known := old.reaches()
+	isNew := func(oid uint32) bool { return oid >= FirstUserOID && !slices.Contains(known, oid) }
+	unclear := func(e Expression) bool { return e.Unknown != "" || e.Subquery || e.RowOperator }
+	same := func(a, b Trigger) bool { return a.Function == b.Function && a.Events == b.Events }
+	return t.QualifiedName() == old.QualifiedName() && len(t.Obstacles) == 0 && slices.EqualFunc(t.Triggers, old.Triggers, same) &&
+		!slices.ContainsFunc(t.Expressions, unclear) && !slices.ContainsFunc(t.reaches(), isNew)
+}
+
+// reaches lists its columns' types, and what its expressions call or cast to.
+func (t *Table) reaches() (oids []uint32) {
+	for _, c := range t.Columns {
+		oids = append(oids, c.Type)
+	}
+	for _, e := range t.Expressions {
+		oids = slices.Concat(oids, e.Calls, e.Casts)
+	}
+	return oids
+}

@@ -1,0 +1,28 @@
+package flush
+
+import (
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+)
+
+// noteRun takes a step that may have run its tables' code, whether their plans know of any or not.
+func (p *program) noteRun(s *step) {
+	if s.role != forRows && s.role != forGuard {
+		return
+	}
+	for _, t := range p.tables {
+		if ran := &p.backend.ran; !slices.Contains(ran.unchecked, t) {
+			ran.unchecked = append(ran.unchecked, t)
+		}
+	}
+}
+
+// mayHaveNewCode is for a table that ran no code, and may have changed. Most DDL gives it none, and then costs no backend.
+func (b *Backend) mayHaveNewCode(t *Table) bool {
+	if holds, err := b.Evaluate(t.condition + " AND " + t.facts.SameCasts()); err != nil || holds != "t" {
+		return true
+	}
+	now, err := catalog.Reread(b.Query, t.facts)
+	return err != nil || !now.RunsNoMoreThan(t.facts)
+}

@@ -1,0 +1,43 @@
+"""A trigger on orders writes to alerts only for large amounts. A migration widens the identity column of alerts to bigint, and a few large orders
+wait for it, as they should. A small order touches neither alerts nor its sequence, and its form has long had a plan.
+Directly it is stored at once. Through the node it waits as long as the migration lasts, and here fails at its statement_timeout.
+
+Breaks P75 (a row that waits for a lock holds up no row that does not need it), P76 (a locked table stops no other table's rows), P5 and P39.
+Cause: merge/flush/sequences.go ampleStatement calls pg_sequence_last_value, which locks, for each integer sequence that a function MAY draw from.
+flush/diagnose.go takes that wait for TableLocked, so every row of the table is blocked, at each retry too. It then needs a Waiter backend
+in the lane of orders, which the large orders fill.
+
+Control: the migration widens another column, so it locks the table as before, but not the sequence.
+/opt/before and /opt/f9b920d show it too. Seen on PostgreSQL 15, 18 and 19.
+"""
+
+from rig import CONTROL, Query, main, same, until
+
+SMALL = "INSERT INTO orders (amount) VALUES (1)"
+
+
+def case(site):
+    pg = site.postgres()
+    pg.sql(
+        "CREATE TABLE orders (id bigserial PRIMARY KEY, amount int)",
+        "CREATE TABLE alerts (id int GENERATED ALWAYS AS IDENTITY, amount int)",
+        """CREATE FUNCTION alert() RETURNS trigger LANGUAGE plpgsql AS $$
+           BEGIN IF NEW.amount > 100 THEN INSERT INTO alerts (amount) VALUES (NEW.amount); END IF; RETURN NULL; END $$""",
+        "CREATE TRIGGER alert AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION alert()",
+    )
+    node = site.proxy(pg, "--max-backends", 24)
+    clients = [pg.wire(), node.wire()]
+    for client in clients:
+        client.must("SET statement_timeout = '3s'")
+        client.must(SMALL)
+    migration = pg.wire()
+    migration.must(f"BEGIN; ALTER TABLE alerts ALTER {'amount' if CONTROL else 'id'} TYPE bigint")
+    large = [node.wire().send(Query("INSERT INTO orders (amount) VALUES (500)")) for _ in range(12)]
+    assert until(lambda: int(pg.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE '%(500)'")) >= 9)
+    direct, proxied = [client.query(SMALL) for client in clients]
+    migration.must("COMMIT")
+    assert all(client.read().ok for client in large)
+    same(direct.gist, proxied.gist, "a small order while the ID of alerts is widened")
+
+
+main(case)
