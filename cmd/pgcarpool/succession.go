@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/front/auth"
 	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
 	"github.com/pgcarpool/pgcarpool/internal/operate/admin"
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
@@ -43,6 +44,7 @@ type handover struct {
 	Reloaded  time.Time
 	Announced time.Time
 	Routes    config.Routes
+	Consoles  []auth.ConsoleLogin
 }
 
 var started = time.Now()
@@ -195,6 +197,7 @@ func (n *node) succeed(set handover) error {
 		}
 		n.admin.SetSwitches(one.Name, switches)
 	}
+	n.gate.InheritConsoleLogins(set.Consoles)
 	if set.Reloaded.After(started) { // this process may have read the files before that
 		_, err := n.reloadAlone(insist)
 		return err
@@ -208,7 +211,7 @@ func (n *node) Retire() any {
 	n.retired.Do(func() { go n.watchLeader() })
 	n.reloading.Lock()
 	defer n.reloading.Unlock()
-	return handover{n.admin.Switches(), n.reloaded, time.Unix(0, n.announced.Load()), n.cfg.Load().Routes()}
+	return handover{n.admin.Switches(), n.reloaded, time.Unix(0, n.announced.Load()), n.cfg.Load().Routes(), n.gate.ConsoleLogins()}
 }
 
 func (n *node) Deserted() bool { return n.server.Deserted() && n.admin.Deserted() }

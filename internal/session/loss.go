@@ -114,7 +114,7 @@ func (s *session) reportLoss() error {
 	}
 	fate, intact := l.fate(), s.holds == 0 && s.tx == wire.TxIdle
 	switch {
-	case fate != uncertain && l.stop == unstopped && s.killed.Load():
+	case fate != uncertain && l.stop == unstopped && s.killed.Load() && (intact || l.conn.Generation == s.m.pool.Generation()): // a failover has come first
 		s.out = beforeSuccess(s.out)
 		return errKilled()
 	case fate == unsent && intact && !s.halfPrepared():

@@ -22,4 +22,5 @@ the role waits until some other login succeeds. `TestLoginThatCannotSeeAFenceDoe
 
 A role with its own `default_transaction_read_only` cannot see the server's. If the proxy's own login is refused too, no backend can show that a fence has been lifted,
 and that role's clients get 57P03 before anything runs (`limit-lifted-fence-keeps-out-a-role-with-its-own-default`). The node is unready then, and its log names the refusal.
-Keeping the old own backend through a fence would tell. It was not built: that backend would hold up the fenced server's smart shutdown, and on a small budget take the place that the search for a successor needs.
+The node's own backends now stay through a read-only fence, and two checks that pass on them lift it: `hang-lifted-fence-keeps-out-a-role-with-its-own-default`, in test/known/fixed.
+They are closed once a dial fails in another way, so that they hold up no smart shutdown. The limit remains only if they have been ended too.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -57,6 +58,7 @@ func (a *attempt) authenticate(ctx context.Context, login backend.Login, console
 
 // examine decides on a login, and returns what the decision rested on.
 func (a *attempt) examine(ctx context.Context, judge authority, login backend.Login, allowed method) (found findings, err error) {
+	found.system, found.at = a.realm.db.System(), time.Now()
 	admission, err := judge.try(ctx, login)
 	found.asked, found.defaults, found.warnings = admission.Method, admission.Defaults, admission.Warnings
 	var withheld error

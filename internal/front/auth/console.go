@@ -24,6 +24,7 @@ type findings struct {
 	defaults *backend.Defaults
 	warnings string
 	stamp    logins.Stamp
+	system   string // the cluster that gave them
 	at       time.Time
 }
 
@@ -99,6 +100,23 @@ func (r *realm) revoked(ctx context.Context, user string, f *findings) bool {
 	return revoked
 }
 
+// outlivesMove reports whether the cluster that the node has left in the present pause had lately admitted a console.
+// The new one cannot judge its keys, even for the same password, and somebody has to RESUME.
+func (r *realm) outlivesMove(f *findings) bool {
+	return f.system != "" && f.system == r.db.PausedOn() && f.system != r.db.System() && time.Since(f.at) < consoleGrace
+}
+
+// dismisses is revoked for an open console, which owns f.
+func (r *realm) dismisses(ctx context.Context, user string, f *findings) bool {
+	if r.revoked(ctx, user, f) {
+		return !r.outlivesMove(f)
+	}
+	if !r.db.Down() && f.system == r.db.System() {
+		f.at = time.Now()
+	}
+	return false
+}
+
 // refuses is false for want of an answer, since the console must outlast the database.
 func (r *realm) refuses(ctx context.Context, login backend.Login, f *findings) bool {
 	live, err := r.live.since(ctx, login, time.Now())
@@ -131,7 +149,6 @@ func (f *findings) refutedBy(admission logins.Admission, err error) bool {
 type consoleMemory struct{ byUser sync.Map }
 
 func (m *consoleMemory) keep(user string, f findings) {
-	f.at = time.Now()
 	m.byUser.Store(user, &f)
 }
 

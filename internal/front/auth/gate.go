@@ -39,6 +39,7 @@ type Database interface {
 	Down() bool
 	LoginCache() time.Duration
 	System() string
+	PausedOn() string
 	Stamp(ctx context.Context, database, user string) (logins.Stamp, error)
 	Verify(context.Context, backend.Login, logins.Stamp) (logins.Admission, error)
 	QueryOwn(ctx context.Context, sql string, args ...string) ([][]string, error)
@@ -273,7 +274,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 	} else {
 		client.revoked = func(ctx context.Context) bool {
 			allowed := a.gate.policy.Load().rulesFor(to.db, a.balanced).match(a.origin)
-			return allowed == reject || found.secret.IsZero() && allowed < byTrust || to.revoked(ctx, s.user, &found)
+			return allowed == reject || found.secret.IsZero() && allowed < byTrust || to.dismisses(ctx, s.user, &found)
 		}
 	}
 	return client, nil, a.send(&pgproto3.AuthenticationOk{})

@@ -3,6 +3,7 @@ package notify
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
@@ -24,10 +25,11 @@ type feedKey struct{ database, user, identity string }
 // every notification committed so far. That makes each answer a point in the stream: a subscriber gets what
 // follows the answer to its LISTEN, and Sync waits for any answer.
 type feed struct {
-	hub  *Hub
-	key  feedKey
-	stop context.CancelFunc
-	kick chan struct{} // there is something unsent
+	hub   *Hub
+	key   feedKey
+	stop  context.CancelFunc
+	kick  chan struct{} // there is something unsent
+	heard atomic.Bool   // the backend has sent something since the last pulse
 
 	members  map[*Subscriber]struct{}
 	channels map[string]*channel

@@ -56,6 +56,7 @@ func (f *feed) run(ctx context.Context, login backend.Login) error {
 	defer context.AfterFunc(ctx, lease.Conn.Close)()
 	defer lease.Conn.Close()
 	writer.Go(func() { f.write(ctx, lease.Conn) })
+	writer.Go(func() { f.watch(ctx, lease.Conn) })
 	return f.read(lease.Conn)
 }
 
@@ -84,7 +85,7 @@ func (f *feed) read(conn *backend.Conn) error {
 		if err != nil {
 			return err
 		}
-		switch typ {
+		switch f.heard.Store(true); typ {
 		case wire.MsgNotificationResponse:
 			err = f.receive(body)
 		case wire.MsgDataRow:

@@ -68,6 +68,7 @@ type Process struct {
 	cancelKey []byte
 
 	resumed       resumption // see history.go
+	recovered     time.Time  // in an earlier run, or since
 	hidesProgress bool
 
 	replayed   string // see recovery.go

@@ -59,6 +59,9 @@ const (
 	resumedSQL = alike + `SELECT COALESCE(pg_last_wal_replay_lsn(), checkpoint_lsn) - '0/0',
 (split_part(next_xid, ':', 1)::int8 << 32) + split_part(next_xid, ':', 2)::int8, pg_last_wal_replay_lsn() IS NULL FROM pg_control_checkpoint()`
 
+	// recoveredSQL gives the age of the server's statistics, which each recovery discards.
+	recoveredSQL = alike + "SELECT date_part('epoch', now() - pg_stat_get_bgwriter_stat_reset_time())::numeric"
+
 	// progressSQL also says whether no transaction that has written is still open, as one is that waits for a standby.
 	progressSQL = `SELECT lsn OPERATOR(pg_catalog.-) '0/0', xmax, pg_catalog.age(xmin::pg_catalog.xid) OPERATOR(pg_catalog.=) 0, s
 FROM pg_catalog.pg_current_wal_flush_lsn() lsn, pg_catalog.pg_current_snapshot() s,
@@ -77,6 +80,12 @@ func (c *Conn) readResumed() error {
 	if row != nil {
 		c.resumed.clean = row[2] == "t"
 		c.resumed.position, err = readPosition(row)
+	}
+	if err != nil || !c.resumed.clean {
+		return err
+	}
+	if row, err = c.readRow(recoveredSQL, 1); row != nil && row[0] != "" {
+		c.recovered, err = secondsAgo(row[0])
 	}
 	return err
 }
@@ -113,6 +122,8 @@ func (h *history) resume(c *Conn, synchronous bool) (rewound bool) {
 	case c.resumed.lacks(h.kept), forked && next.Timeline < h.of.Timeline:
 		h.kept, rewound = position{}, true
 		h.rewinds++
+	case h.kept != position{} && c.recovered.After(h.alive): // in a run that the node has missed, so nothing tells up to where
+		h.doubt = since
 	case next.Place == h.of.Place, synchronous && !c.resumed.clean:
 	case forked && c.resumed.clean: // nothing tells where
 		h.doubt = since

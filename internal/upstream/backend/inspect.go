@@ -58,6 +58,9 @@ var errPooler = errors.New("it is a connection pooler, not PostgreSQL: the proce
 // ErrNotPrimary means that a server takes no writes, or does not answer in time.
 var ErrNotPrimary = errors.New("not a working primary")
 
+// ErrReadOnly is a fence, which may be lifted.
+var ErrReadOnly = fmt.Errorf("%w: it is read-only", ErrNotPrimary)
+
 var errInRecovery = fmt.Errorf("%w: it is a standby", ErrNotPrimary)
 
 var errShape = errors.New("unexpected answer to the proxy's own query")
@@ -132,7 +135,7 @@ func (t *target) judge(rows [][]string) error {
 	case rows[0][0] == "t":
 		return errInRecovery
 	case rows[0][1] == "t" && len(t.hosts) > 1:
-		return fmt.Errorf("%w: it is read-only", ErrNotPrimary)
+		return ErrReadOnly
 	}
 	return nil
 }

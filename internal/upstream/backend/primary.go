@@ -183,6 +183,7 @@ func (u *Upstream) enrol(ctx context.Context, c *Conn, hostIndex int, began uint
 		u.generation.Add(1)
 	}
 	u.silent.Store(false)
+	u.awaiting = time.Time{}
 	u.noteReplayed(c)
 	c.Generation, c.Defaults.system, c.Defaults.rewinds = u.Generation(), u.lineage.system, u.history.rewinds
 	u.mu.Unlock()

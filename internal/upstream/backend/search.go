@@ -81,6 +81,11 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 		}
 	}
 	best, err := s.choose(answers)
+	if err == nil && !s.settledBy(best) && !s.isSuccessor(best) && !s.MayMove && u.register != "" {
+		if err = u.awaitRecoveries(answers); err != nil {
+			best = answer{}
+		}
+	}
 	for _, a := range answers {
 		if a.conn != nil && a.conn != best.conn {
 			a.conn.Quit()

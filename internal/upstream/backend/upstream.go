@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -79,8 +80,9 @@ type Upstream struct {
 	replayed  string       // where its last recovery ended
 	history   history
 	seal      seal
-	first     int   // the host to try first
-	split     error // why no primary may be chosen at all
+	awaiting  time.Time // see awaitRecoveries
+	first     int       // the host to try first
+	split     error     // why no primary may be chosen at all
 
 	tenure    context.Context // ends when the primary is found at another host
 	endTenure context.CancelFunc

@@ -236,7 +236,9 @@ func (p *Pool) failed(d *dial, err error) {
 			return
 		}
 		if errors.Is(err, backend.ErrDemoted) && d.generation == p.generation {
-			p.noteFence()
+			p.noteFence(err)
+		} else if p.outage.Fenced { // a smart shutdown would wait for those that have stayed
+			p.closeIdle(anySlot)
 		}
 		p.retry(r)
 		p.extendOutage(err, now)

@@ -39,14 +39,18 @@ func (p monitored) WithOwn(ctx context.Context, fresh bool, check func(*backend.
 		lease.Release()
 		return nil
 	}
-	lease.Discard()
+	if errors.Is(err, backend.ErrReadOnly) {
+		lease.Release()
+	} else {
+		lease.Discard()
+	}
 	p.mu.Lock()
 	defer p.unlock()
 	if lease.Conn.Generation == p.generation {
 		if errors.Is(err, context.DeadlineExceeded) {
 			p.outage.Stalled = true
 		} else if errors.Is(err, backend.ErrNotPrimary) {
-			p.noteFence()
+			p.noteFence(err)
 		}
 		p.extendOutage(err, time.Now())
 	}
@@ -69,6 +73,7 @@ func (p monitored) Moved() {
 
 // Checked takes a census if one is due. Other nodes know this one by its Own backend's name, so a new one gets that at once.
 func (p monitored) Checked(conn *backend.Conn, loaded string, due time.Time) (time.Time, error) {
+	p.notePassed(conn)
 	if err := p.watchOrphans(conn); err != nil {
 		return due, err
 	}
@@ -122,16 +127,27 @@ func (p *Pool) unchecked(err error) error {
 }
 
 // noteFence keeps new transactions from a demoted server, which keeps its sockets open. It goes before extendOutage.
-func (p *Pool) noteFence() {
+// On a read-only one the node's own backends stay, since no new login may be able to see the fence lifted.
+func (p *Pool) noteFence(cause error) {
 	if p.upstream.Config().Standby && !p.outage.Fenced { // it has been promoted, and no other may serve its clients
 		for _, g := range p.groups {
 			p.evict(g, func(m *member) bool { return m.defaults != nil })
 		}
 	}
-	p.outage.Fenced = true
-	p.closeIdle(anySlot)
+	p.outage.Fenced, p.passedSinceFence = true, false
 	for _, s := range p.slots {
-		s.spent = true
+		s.spent = s.spent || s.kind != backend.Own || s.state == dialing || !errors.Is(cause, backend.ErrReadOnly)
+	}
+	p.closeIdle(func(s *slot) bool { return s.spent })
+}
+
+// notePassed lifts a fence at the second check that passes, since the first may have begun before it.
+func (p *Pool) notePassed(conn *backend.Conn) {
+	p.mu.Lock()
+	defer p.unlock()
+	if p.outage.Fenced && p.outage.Cause == nil && !conn.Blind() {
+		p.outage.Fenced, p.passedSinceFence = !p.passedSinceFence, true
+		p.dispatch()
 	}
 }
 

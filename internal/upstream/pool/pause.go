@@ -85,7 +85,7 @@ func (p *Pool) Hold() {
 	defer p.unlock()
 	if !p.paused {
 		p.paused, p.settled, p.resumed = true, false, make(chan struct{})
-		p.pausedAt = time.Now()
+		p.pausedAt, p.pausedOn = time.Now(), p.System()
 		for _, g := range p.groups {
 			g.passwordless = len(g.slots) > 0 && g.standing.Has(password.Unset)
 		}
@@ -212,12 +212,12 @@ func (p *Pool) Resume() {
 		return
 	}
 	if p.outage.Cause != nil && !p.upstream.Config().Standby {
-		p.noteFence()
+		p.noteFence(p.outage.Cause)
 		p.extendOutage(p.outage.Cause, time.Now())
 	} else {
 		p.stillSince.Store(0)
 	}
-	p.paused = false
+	p.paused, p.pausedOn = false, ""
 	close(p.resumed)
 	p.dispatch()
 }
@@ -227,6 +227,13 @@ func (p *Pool) Paused() bool {
 	p.mu.Lock()
 	defer p.unlock()
 	return p.paused
+}
+
+// PausedOn returns what System did when the present pause began, or "" outside one.
+func (p *Pool) PausedOn() string {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.pausedOn
 }
 
 // Drain says that the node is stopping. Nobody can resume it then, so what a pause holds back is refused.

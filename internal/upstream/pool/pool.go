@@ -71,6 +71,8 @@ type Pool struct {
 	starved             span          // for which statements have waited and none has got a backend
 	resumed             chan struct{} // closed when the latest pause ends
 	pausedAt            time.Time     // when it began
+	pausedOn            string        // see PausedOn
+	passedSinceFence    bool          // see notePassed
 	triggerAsked        time.Time     // see OwnLoginWrites
 	redirected          bool          // upstream has changed in a pause, and no host has answered since
 	glanced, glanceDebt time.Time     // see glanceAfterWork

@@ -31,7 +31,7 @@ func (p *Pool) ChangeHosts(change backend.Change) {
 	drops := change.DropsPrimary()
 	if change.Apply(); drops {
 		p.redirected = p.paused
-		p.noteFence()
+		p.noteFence(errUnlisted)
 		p.extendOutage(errUnlisted, time.Now())
 	}
 }
@@ -43,7 +43,7 @@ func (p *Pool) Follow(a backend.Appointment) (deposed bool) {
 	if !p.upstream.Follow(a) {
 		return false
 	}
-	p.noteFence()
+	p.noteFence(errDeposed)
 	p.closeSlots(anySlot)
 	p.closeEntered(func(process) bool { return true })
 	p.extendOutage(errDeposed, time.Now())

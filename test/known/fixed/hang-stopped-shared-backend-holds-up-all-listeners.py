@@ -1,5 +1,7 @@
 """The server process that listens for one client is stopped. Another listener of the role then gets no answer to a query, in spite of its statement_timeout.
 
+It must be served as directly, or be told that it has missed notifications. A new listener must then be served.
+
 Who meets it: a fault of one server process.
 Control: no process is stopped.
 """
@@ -8,6 +10,8 @@ import os
 import signal
 
 from rig import CONTROL, main, same
+
+QUERY = "SELECT count(*) > 0 FROM pg_class"
 
 
 def case(site):
@@ -23,7 +27,12 @@ def case(site):
         if not CONTROL:
             os.kill(pid, signal.SIGSTOP)
         try:
-            return second.query("SELECT count(*) > 0 FROM pg_class", timeout=8).gist
+            reply = second.query(QUERY, timeout=60)
+            if reply.code == "08006" and "notifications" in reply.errors[0]["M"]:
+                second = target.wire(role)
+                second.must("LISTEN two")
+                reply = second.query(QUERY)
+            return reply.gist
         finally:
             os.kill(pid, signal.SIGCONT)
 
