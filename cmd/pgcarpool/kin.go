@@ -14,6 +14,7 @@ const (
 	signalTopic = "signal-"
 	yieldTopic  = "yield-"
 	secretTopic = "secret-"
+	holdsTopic  = "holds-"
 )
 
 // signalRequest only finds its client, if it neither cancels nor kills.
@@ -49,6 +50,8 @@ func (u *upstream) joinKin(p *upgrade.Process, all []*upstream) {
 		return struct{}{}, nil
 	})
 	u.pool.SetHerald(func(ctx context.Context, a pool.Accepted) { askKin[struct{}](ctx, p, secretTopic+u.name, a) })
+	upgrade.Handle(p, holdsTopic+u.name, func(context.Context, any) (pool.Holdings, error) { return u.pool.Holdings(), nil })
+	u.kinHoldings = func() []pool.Holdings { return askKin[pool.Holdings](context.Background(), p, holdsTopic+u.name, nil) }
 	upgrade.Handle(p, signalTopic+u.name, u.takeSignal)
 	u.sessions.Kin = func(ctx context.Context, pid uint32) (target *session.Target, instances []string) {
 		target, instances = u.target(pid), u.instances()

@@ -33,6 +33,8 @@ type upstream struct {
 
 	metrics prometheus.Registerer // adds the upstream's name, if the node has several
 	log     *slog.Logger          // likewise
+
+	kinHoldings func() []pool.Holdings
 }
 
 // newUpstream starts one of the given number.
@@ -79,7 +81,7 @@ func (u *upstream) prepareReload(cfg *config.Config, sameRoutes bool) (apply fun
 	if err != nil {
 		return func() {}, err
 	}
-	if err = u.pool.Vet(cfg.Pool); err != nil {
+	if err = u.pool.Vet(cfg.Pool, u.kinHoldings); err != nil {
 		err = tooLow{err}
 	}
 	return func() {

@@ -91,6 +91,25 @@ func (s *session) letGo() {
 	}
 }
 
+// refuseStream answers a request that begins a stream of node-postgres, which waits for a ReadyForQuery even after a close.
+func (s *session) refuseStream(first byte) bool {
+	if first != wire.MsgParse || s.client.PostgresJS {
+		return false
+	}
+	s.client.Raw.SetReadDeadline(time.Now().Add(parting))
+	for _, want := range []byte{wire.MsgBind, wire.MsgDescribe, wire.MsgFlush} {
+		if typ, _, err := s.in.Next(); err != nil || typ != want {
+			return false
+		}
+	}
+	_, err := s.client.Conn.Write(errShutdown().Append(nil))
+	for typ := first; err == nil && typ != wire.MsgSync; {
+		typ, _, err = s.in.Next()
+	}
+	s.out = wire.AppendReadyForQuery(s.out, wire.TxIdle)
+	return err == nil
+}
+
 // part sends the last replies, and gives the client time to read them: some drivers drop an error if they see the close
 // along with it, and so does the firewall rule for HAProxy. After an error that leaves the connection open in the client's
 // eyes, its next statement meets a plain close: a FATAL error would fail one more on postgres.js 3 and Sequelize.
@@ -110,6 +129,10 @@ func (s *session) part(cause error, prompt bool) error {
 			break
 		}
 		typ, body, err := s.in.Next()
+		if err == nil && !begun && (errors.Is(cause, errSeenOff) || errors.Is(cause, errUnheeded) || errors.Is(cause, errTold)) && s.refuseStream(typ) {
+			prompt = true
+			continue
+		}
 		// A cursor of postgres.js 3 sends a Sync too many for an error, and would take the answer for its next statement's success.
 		if err != nil || !errors.Is(cause, errTold) || typ == wire.MsgSync && !begun || !s.answerAftermath(typ, body) {
 			break

@@ -14,3 +14,13 @@ Case: `wrong-statement-cannot-be-cancelled-in-a-drain`, which is open. Found by 
 | Have it open, or open it again, only while a statement has lasted for 100 ms | With one slow query under way, asyncpg with two nodes listed got `CannotConnectNowError`. It tries its next host only after a closed port, and on 0.3.0 it connected. Nor can another program bind the port meanwhile |
 
 A node learns what a connection is for only after it has accepted it. So each way fails logins of plain use in a rolling restart.
+
+A third attempt looked for a way to turn a login away after which both drivers try their next host. A stand-in for the port showed that none of these does, with asyncpg 0.27 and libpq 15:
+
+| The port answers | asyncpg goes on | libpq goes on |
+|---|---|---|
+| The first packet, with a reset, a close or 57P03 | Yes | No |
+| The startup message, with a reset | No | No |
+| The startup message, with 57P03 | No | Yes |
+
+Their first packets are the same. Left to try is relaying such logins to another node, which a lone node cannot do, and which would cut those sessions at the drain's end.

@@ -15,3 +15,6 @@ that long for the rest of a flush. Their node learns of a rollback or of an unce
 
 **Later.** A node now also searches as its own user, which frees the keys for all roles if that is a superuser: `hang-stopped-node-keeps-keys-from-another-role`. That costs a second query.
 With no other node, nothing is left that could end the flush: `hang-stopped-node-keeps-keys-from-direct-clients` is open. A statement that passes through starts no search either.
+
+**Tried for that case:** binding a flush's statements first, and running all by one Query of `FETCH` commands, so that nothing runs until the whole flush has arrived. On 15 that works for an insert with `RETURNING`.
+One without it, and a `COPY`, get "unsupported portal strategy". Any other flush has a gap between its first statement and its Sync. Left to try is giving up `COPY` before 17, with a `RETURNING` on every statement.

@@ -63,7 +63,6 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 	s := search{
 		DialOptions: options, kind: kind, primary: u.primary, home: u.lineage, first: u.first,
 		inherited: u.inherited, follows: u.appointed != nil, listed: u.Lists(u.primary.address),
-		former: u.former, rivals: u.rivals, kept: u.history.kept, alive: u.history.alive, wrote: u.history.wrote,
 	}
 	generation, split := u.Generation(), u.split
 	u.mu.Unlock()
@@ -71,6 +70,9 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 		return nil, split
 	}
 	answers := u.ask(ctx, &s, login)
+	u.mu.Lock() // the primary may have been checked meanwhile
+	s.former, s.rivals, s.kept, s.alive, s.wrote = u.former, u.rivals, u.history.kept, u.history.alive, u.history.wrote
+	u.mu.Unlock()
 	s.awaited = time.Since(s.alive) < u.config.ConnectTimeout
 	for _, a := range answers {
 		if s.atPrimary(a) {
@@ -125,7 +127,7 @@ func (u *Upstream) refusesAll(ctx context.Context, address string, err error) bo
 	return wire.HasCode(err, r.Err.Code) || ctx.Err() != nil // as when the node has moved meanwhile
 }
 
-// search is what the node knew when a dial began.
+// search is what the node knows for one dial.
 type search struct {
 	DialOptions
 	kind    Kind

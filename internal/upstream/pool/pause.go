@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -197,7 +198,11 @@ func (p *Pool) sweepPause() {
 }
 
 // Confirm looks at the primary of a paused pool, which the operator may have fenced or replaced since the last check.
+// A node that has asked for a pause first gets its dial.
 func (p *Pool) Confirm() {
+	ctx, cancel := context.WithTimeout(p.ctx, p.Patience(Lookup))
+	defer cancel()
+	_ = p.await(ctx, func() bool { return !errors.Is(p.outage.Cause, backend.ErrNeedsPause) }, func() error { return nil }) // or it stays down
 	if p.Paused() {
 		p.monitor.Confirm(p.ctx)
 	}
