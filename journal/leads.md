@@ -17,17 +17,19 @@ Models that had not written the code tested 0.3.0, and then each group of fixes.
 | Of 260 busy roles on 24 backends, some starve | In one run of each side by side, the longest wait was 6 s, and 11 s on 0.3.0. Each role was served 129 to 255 times. So the refusals probably come from slow logins, not from an unfair order. Open |
 | A custom setting's name beyond ASCII reaches others; a statement reads the node's own settings; a locked `spatial_ref_sys` delays others; `lastval()` after `CREATE SCHEMA` | Confirmed, and fixed |
 | A lone `UPDATE` is a deadlock's victim | Confirmed. It is the open deadlock through a flush |
+| `pg_restore -c -j8` is slow | Confirmed, with no error: 300 tables took 62 s, 59 s on 0.3.0 and 5 to 7 s directly, on three busy cores. Each of its 3,750 definitions costs a sweep and two look-ups, and a database's look-ups take turns. Not changed, since it is only slow |
+| A `NOLOGIN` just after a restart ends open transactions | No bug. Only the client from before the restart was ended, as the restart itself does directly. One that had connected since went on |
+| Without a password look-up, logins meet a `CONNECTION LIMIT` | Confirmed, and [fixed](bugs/trial-logins-filled-a-limit.md) |
+| Inserts miss a domain's function losing `STRICT` | Confirmed where the check passes it NULL, and [fixed](bugs/domain-missed-a-function-losing-strict.md) |
 
 ## Not yet followed
 
-- `pg_restore -c -j8` of 300 tables took 76 s through a node and 3 s directly, on a busy machine.
 - ts-postgres hung in drains, and was not compared with a direct connection. Slonik and postgrejs hang directly too.
 - A UTF8 client was told `search_path` in Shift JIS.
 - A session loses its empty temporary schema.
 - With a full lock table, an insert that passed through got 08007. Under `exit_on_error`, a session outlived its error.
-- Inserts missed a domain's function losing `STRICT`.
-- A `NOLOGIN` of five seconds just after a restart ends open transactions. A role with 10,000 memberships logs in eight times slower.
-- Without a password look-up, logins met a `CONNECTION LIMIT` of three for each node. A refusing login trigger's notices are lost.
+- A role with 10,000 memberships logs in eight times slower.
+- A refusing login trigger's notices are lost.
 - In campaigns with 12 backends or many upgrades, on overloaded cores, some requests waited 30 s. Under constant migrations and three zones, one load ran at half of 0.3.0's rate.
 - Campaigns report sessions that end with "has not run" outside any fault. In three of three that were traced, the request before had spanned a fault, which ends a direct session too.
 - `from_sql` is false for a prepared `lastval()`. A user's own `pg_backend_pid()` is ignored. Notices can come on the other side of a RowDescription.

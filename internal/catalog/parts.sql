@@ -127,12 +127,15 @@ SELECT 'operator', concat(oid, ' ', xmin), {{jsonb_build_object('OID', oprcode::
 
 -- ts_stat runs a query whose table is not known in advance, and needs no language. That table's owner could make it run code.
 -- A version must be the same for all roles. While the table is locked, its locker stands for its rows.
+-- If not all can safely read it, its counts of changed rows do, which a writer reports up to ten seconds late.
 UNION ALL
-SELECT 'rows', coalesce(
-  (SELECT min(virtualtransaction) FROM pg_lock_status() WHERE relation = c.oid AND mode = 'AccessExclusiveLock'),
-  (SELECT word FROM ts_stat(concat('SELECT array_to_tsvector(ARRAY[concat(0, sum(hashtext(concat(xmin, ctid))))]) FROM ONLY ', c.oid::regclass)))),
+SELECT 'rows', CASE WHEN NOT readable
+  THEN concat_ws(' ', relfilenode, pg_stat_get_tuples_inserted(c.oid), pg_stat_get_tuples_updated(c.oid), pg_stat_get_tuples_deleted(c.oid))
+  ELSE coalesce(
+    (SELECT min(virtualtransaction) FROM pg_lock_status() WHERE relation = c.oid AND mode = 'AccessExclusiveLock'),
+    (SELECT word FROM ts_stat(concat('SELECT array_to_tsvector(ARRAY[concat(0, sum(hashtext(concat(xmin, ctid))))]) FROM ONLY ', c.oid::regclass)))) END,
   {{jsonb_build_object()}} FROM (
-  SELECT DISTINCT c.oid FROM pg_proc, pg_class c
+  SELECT DISTINCT c.oid, relfilenode, relowner = proowner AND NOT relrowsecurity
+    AND has_table_privilege('public', c.oid, 'SELECT') AND has_schema_privilege('public', relnamespace, 'USAGE') AS readable FROM pg_proc, pg_class c
   WHERE k.form = 'projections' AND proname = 'st_transform' AND prolang = 13 AND relname = 'spatial_ref_sys' AND relnamespace = pronamespace
-    AND relkind = 'r' AND NOT relrowsecurity AND has_table_privilege('public', c.oid, 'SELECT') AND has_schema_privilege('public', relnamespace, 'USAGE')
-    AND relowner = proowner OFFSET 0) c
+    AND relkind = 'r' OFFSET 0) c

@@ -63,7 +63,7 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 		caller, k.within = k.within, f
 		defer func() { k.within = caller }()
 	}
-	if under&cached != 0 && (w.under&cached != 0 && (f.body != nil || f.Tree != "") || f.Defaults != "" && f.Language != "c") {
+	if under&cached != 0 && (w.under&cached != 0 && (f.body != nil || f.Tree != "") || f.Defaults != "" && f.Language != "c" || f.mayVanish(args)) {
 		w.Kinds |= KeepsTypes
 	}
 	if w.inDomain() && (f.Restricted && f.Language != "c" || f.body != nil && !isKnownExtension(f.Extension) && slices.ContainsFunc(f.Types, isOwn)) { // the path decides on such a type's operators

@@ -81,6 +81,9 @@ func (p *Prover) judge(c claim) (*Verdict, []input) {
 		v.Unread, v.Level, v.Kinds = true, Owner, v.Kinds|Unseen
 		v.Cause = cmp.Or(w.cause, Cause{Why: "names what has not been looked up"})
 	}
+	if v.Kinds.Has(KeepsTypes) {
+		v.kept = w.kept()
+	}
 	return v, w.asked
 }
 
@@ -120,7 +123,7 @@ func (p *Prover) Refresh(ask catalog.Ask, since Moment, verdicts []*Verdict) (ch
 			}
 			missing = append(missing, verdicts[i].missing...)
 			for _, o := range verdicts[i].objects {
-				if Moment(o.verified.Load()) < since {
+				if at := Moment(o.verified.Load()); at < since && (at != 0 || v.claim.facts != nil) {
 					doubted = append(doubted, o)
 				}
 			}

@@ -230,3 +230,18 @@ func BenchmarkProve(b *testing.B) {
 		}
 	})
 }
+
+func TestBackendKeepsNothingOfATableThatIsOnlyWritten(t *testing.T) {
+	r := newRig(t, harness.Newest(t), `CREATE TABLE t (k int) PARTITION BY LIST (k); CREATE TABLE inner_row (v text); CREATE TABLE model (v text, w inner_row);
+CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS 'DECLARE x model.w%TYPE; BEGIN RETURN NEW; END';
+CREATE TRIGGER f BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()`)
+	for ddl, outdates := range map[string]bool{
+		"CREATE TABLE p PARTITION OF t DEFAULT": false, "ALTER TABLE model ALTER v TYPE name": true, "ALTER TABLE inner_row ADD u int": true,
+	} {
+		kept := r.prove("INSERT INTO t (k) VALUES (1)").Kept()
+		r.exec(ddl)
+		if changed, err := r.Refresh(r.ask, Now(), []*Verdict{kept}); err != nil || changed != outdates {
+			t.Errorf("after %s: changed is %t, and the error %v", ddl, changed, err)
+		}
+	}
+}

@@ -168,6 +168,7 @@ type Verdict struct {
 	objects    []*object // all that it rests on
 	path       []string  // the only schemas in which it has sought some name, or nil
 	loads      libraries // of the functions that it calls
+	kept       *Verdict
 	missing    []catalog.Key
 	generation uint64
 }

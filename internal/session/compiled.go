@@ -77,8 +77,8 @@ func (s *session) noteCompiled(v *plain.Verdict) {
 	if len(v.Typed) > 0 && !l.unfit {
 		s.noteDeclared(kept, v)
 	}
-	if v.Kinds.Has(plain.KeepsTypes) && !v.Unread && !l.unfit && !slices.Contains(kept.types, v) {
-		kept.types = append(kept.types, v)
+	if v.Kinds.Has(plain.KeepsTypes) && !v.Unread && !l.unfit && !slices.Contains(kept.types, v.Kept()) {
+		kept.types = append(kept.types, v.Kept())
 		l.unfit = len(kept.types) > maxTypes
 	}
 }

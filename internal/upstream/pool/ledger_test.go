@@ -101,6 +101,20 @@ func TestRefusalAnswersNoLaterRequest(t *testing.T) {
 	c.expect(t, g.retry, later, open)
 }
 
+func TestOnlyALoginIsRefusedOnceTheNodeHasLostItsPlaceUnderALimit(t *testing.T) {
+	c := newScene(24)
+	q := c.queue("shop", "web", Session)
+	g := q.group
+	g.refusal, g.tried, g.retry = &backend.Refusal{Err: wire.Fatalf(codeTooMany, "too many")}, start, start.Add(time.Second)
+	g.alone, g.contested = true, true
+	statement, trial := c.asks(q, start), c.asks(c.queue("shop", "web", Lookup), start)
+	trial.fresh = true
+	c.expect(t, start, trial, refuse)
+	c.dequeue(trial)
+	c.expect(t, start, nil, stay)
+	c.expect(t, g.retry, statement, open)
+}
+
 func TestBusyLimitHoldsBackOnlyFurtherBriefTransactions(t *testing.T) {
 	c := newScene(100)
 	q := c.queue("shop", "web", Session)

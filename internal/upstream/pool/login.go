@@ -40,6 +40,8 @@ func (p *Pool) Verify(ctx context.Context, login backend.Login, before logins.St
 	asksRules := conn.Method == backend.Trust && !conn.TellsIdentity()
 	if own := p.Own(); login.User == own.User && login.Database == own.Database && conn.Param("is_superuser") == "off" && p.unused(login) {
 		conn.Quit() // mostly for the console, and all nodes share this role's connection limit
+	} else if role, database := before.Rights.Limits(); max(role, database) > 0 && lease.hasIdleTwin() {
+		conn.Quit() // where each login needs a trial, these would fill the limit
 	}
 	lease.Release()
 	p.mu.Lock()
@@ -49,6 +51,12 @@ func (p *Pool) Verify(ctx context.Context, login backend.Login, before logins.St
 		admission.Identified, err = p.HasIdentRule(ctx, login, backend.NoReplication)
 	}
 	return admission, err
+}
+
+func (l *Lease) hasIdleTwin() bool {
+	l.pool.mu.Lock()
+	defer l.pool.unlock()
+	return l.slot.group.has(func(s *slot) bool { return s.state == idle && s.kind == l.slot.kind && s.startsLike(l.slot) })
 }
 
 // learnRights takes those under which a trial has succeeded. A backend from before may be in a role whose name is now another's.

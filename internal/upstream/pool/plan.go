@@ -139,8 +139,10 @@ func (l *ledger) planLimited(r *request, now time.Time) (m move, settled bool) {
 		return move{action: stay}, true
 	case !g.refusing(now), len(g.slots) == 0 && !g.alone: // or the backends that filled the limit have gone since
 		return move{}, false
-	case g.contested:
+	case g.contested && (r.fresh || !r.queue.kind.ServesClients()):
 		return r.turnAway(), true
+	case g.contested: // its client is connected, and it is the node that has given the place away
+		return move{action: stay}, true
 	}
 	// First its own backends, then those that another login can spare, and only then another's last.
 	shares := func(s *slot) bool { return g.limits(s) && (!r.gentle || !s.wanted() || !s.isLast()) }

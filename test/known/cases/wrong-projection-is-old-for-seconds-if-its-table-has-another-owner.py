@@ -1,6 +1,7 @@
-"""`spatial_ref_sys` has another owner than PostGIS, and a row of it is corrected. A new client still gets the old projection.
+"""`spatial_ref_sys` has another owner than PostGIS, and a session that stays open corrects a row. For ten seconds a new client gets the old projection.
 
 So it does if the table has row security, or not all roles may read it. Control: it keeps its owner.
+Shows by chance.
 """
 
 from rig import CONTROL, Skip, main, same
@@ -14,7 +15,8 @@ def case(site):
     server.sql("INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (990000, '+proj=merc +datum=WGS84')")
     node = site.proxy(server)
     node.sql(project, project, ";")
-    server.sql("UPDATE spatial_ref_sys SET proj4text = proj4text || ' +x_0=1000' WHERE srid = 990000")
+    corrector = server.wire()
+    corrector.must("UPDATE spatial_ref_sys SET proj4text = proj4text || ' +x_0=1000' WHERE srid = 990000")
     same(server.sql(project), node.sql(project))
 
 

@@ -1,0 +1,16 @@
+# A projection stayed old if its table had another owner
+
+**Partly open.** Case: `wrong-projection-stays-old-if-its-table-has-another-owner`. Found by the model whose [fix](rules-for-kept-code-closed-backends.md) left it.
+
+**How it showed.** New clients got the old projection for as long as the backend lived.
+
+**Cause.** Such a table had no version. A look-up must not read it, since its owner could make that run code as any role.
+
+**Fix.** Its version is the server's count of its changed rows, which is the same for all roles and runs nobody's code.
+
+**Cost.** A change that is rolled back, or a reset of the statistics, also closes the backends that have used a projection.
+
+**Open.** A session reports its counts when it ends, or up to ten seconds after it goes idle: `wrong-projection-is-old-for-seconds-if-its-table-has-another-owner`.
+Only a new backend for each new client would be exact, which is the bug `hang-two-roles-see-two-versions-of-the-projections`.
+
+**Test.** The case.
