@@ -3,10 +3,12 @@ package merge
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
@@ -61,7 +63,11 @@ type pooledLease struct {
 }
 
 func (e *Engine) acquire(ctx context.Context, s scope) (pooledLease, error) {
-	pooled, err := e.pool.Acquire(ctx, pool.Flush, s.login, s.settings)
+	var lane pool.Table
+	if level, _ := s.settings.Get("synchronous_commit"); strings.EqualFold(level, backend.RemoteApply) {
+		lane = pool.Applies
+	}
+	pooled, err := e.pool.AcquireFor(ctx, pool.Flush, lane, s.login, s.settings)
 	if err != nil {
 		return pooledLease{}, err
 	}

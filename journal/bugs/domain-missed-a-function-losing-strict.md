@@ -8,6 +8,6 @@ Case: `wrong-domain-misses-its-function-losing-strict`. Found by a model that fo
 
 **Fix.** A call with a constant argument that may be NULL counts as kept too, so the backend is closed once the function changes.
 
-**Cost.** Rows with such a domain pass through.
+**Cost.** Rows pass through if their domain's check has both a NULL and a call of a user's function.
 
 **Test.** The case.

@@ -26,6 +26,7 @@ type Expression struct {
 	Constant    uint32   // the type of its first constant
 	ShowsPath   bool     // has CURRENT_SCHEMA, or a regclass or its like that is not for nextval
 	Subquery    bool
+	Null        bool // has that constant, for which the planner leaves out a strict function
 	Clock       bool // has CURRENT_TIMESTAMP or its like; now() is among Calls
 	ClockText   bool // has a cast through text, to a type that could read the word "now"
 	RowOperator bool // compares rows with a user's operator, which is not among Calls
@@ -77,7 +78,7 @@ var escaped = regexp.MustCompile(`(?s)\\.`)
 // readTree finds e's facts.
 func (e *Expression) readTree(tree string) {
 	tree = escaped.ReplaceAllString(tree, "_")
-	e.Folded = foldedCalls(tree)
+	e.Folded, e.Null = foldedCalls(tree), strings.Contains(tree, ":constisnull true")
 	var all traits
 	names := 0
 	for w := words(strings.Fields(tree)); len(w) > 0; w = w[1:] {

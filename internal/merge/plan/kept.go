@@ -21,8 +21,11 @@ func (b *builder) vetKept() {
 				b.note(refuse("Write the function in PL/pgSQL, or its expression in its place.", "%s calls function %s, whose body a backend keeps", e.Place, f.Name))
 			}
 		}
+		keepsOrDrops := func(e catalog.Expression) bool {
+			return keeps(e) || e.Null && slices.Contains(decimal(e.Calls), f.Asked)
+		}
 		for _, t := range b.Names.Types {
-			if f.Coded && slices.ContainsFunc(t.Rules, keeps) {
+			if f.Coded && slices.ContainsFunc(t.Rules, keepsOrDrops) {
 				b.note(refuse("Write the function's expression in its place.", "a domain's check calls function %s, whose body a backend keeps", f.Name))
 				break
 			}

@@ -15,12 +15,12 @@ const (
 	headerLen      = 20
 )
 
-// maxElements bounds a binary array in a batch. Taking a slice walks the joined
+// maxElements bounds a binary array that is joined with others. Taking a slice walks the joined
 // array from its start, so the cost grows with the square of the total.
 const maxElements = 64
 
 // Elements returns the encoded elements of a binary array, and their number.
-// It accepts only a short, well-framed list of the given type, counted from 1.
+// It accepts only a well-framed list of the given type, counted from 1.
 func Elements(array []byte, element uint32) (elements []byte, n int, ok bool) {
 	if len(array) < emptyHeaderLen {
 		return nil, 0, false
@@ -36,7 +36,7 @@ func Elements(array []byte, element uint32) (elements []byte, n int, ok bool) {
 		return nil, 0, false
 	}
 	length, lowerBound := word(3), word(4)
-	if length > maxElements || lowerBound != 1 {
+	if lowerBound != 1 {
 		return nil, 0, false
 	}
 	rest := array[headerLen:]
@@ -56,7 +56,8 @@ func Elements(array []byte, element uint32) (elements []byte, n int, ok bool) {
 // Joins reports whether a binary array may be joined with others. Each slice of an array that
 // has a NULL gets room for NULLs, which changes its stored bytes and its binary form.
 func Joins(array []byte, element uint32) bool {
-	rest, _, ok := Elements(array, element)
+	rest, n, ok := Elements(array, element)
+	ok = ok && n <= maxElements
 	for ok && len(rest) > 0 {
 		size := int32(binary.BigEndian.Uint32(rest))
 		rest, ok = rest[4+max(size, 0):], size >= 0
@@ -88,7 +89,7 @@ func EndArray(dst []byte, mark, n int) []byte {
 	return dst
 }
 
-// appendArray appends the binary form of {a,"b",NULL}. It takes no spaces between the elements, and no more than Elements does.
+// appendArray appends the binary form of {a,"b",NULL}. It takes no spaces between the elements, and no more than Joins does.
 func appendArray(dst, text []byte, element uint32) ([]byte, bool) {
 	if len(text) < 2 || text[0] != '{' || text[len(text)-1] != '}' {
 		return dst, false

@@ -16,6 +16,7 @@ type budget struct {
 	pinned   int
 	lent     int // clients' leases that were given a kept place
 	due      int // those of them that are young, and so will soon give it back themselves
+	stuck    int // replays that have lasted, as of the last sweep
 	logins   int // that have a client without a pin, or are served
 	served   int // logins with a statement's lease that is neither pinned nor known to wait
 }
@@ -177,7 +178,8 @@ func (b *budget) admits(c Class, n need) bool {
 			return true
 		}
 		fallthrough
-	case Replay:
+	case Replay: // one that no flush has tried may be waiting for a lock, which the next does not need
+		within = within || c == Replay && b.leased[c]-b.stuck < b.limit(c) && b.room(n) > owed
 		return within && b.room(n) > max(promised, min(owed, 1)*one(b.leased[c] > 0))
 	}
 	return b.room(n) > promised

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -64,12 +65,35 @@ func (l *ledger) admits(q *queue, now time.Time) bool {
 	switch {
 	case l.withholds(q, now), q.pins && !l.mayPin(q.group), q.class == Listen && !l.budget.mayHold(q.group.pinned == 0):
 		return false
-	case q.class == Session && !q.pins && q.leases > 0 && l.crowd.full(), l.strain.crowds(q, now):
+	case q.class == Session && !q.pins && q.leases > 0 && l.crowd.full(), l.strain.crowds(q, now), q.waits() && l.waitersFillLimit(q):
 		return false
 	case q.kind == backend.Own && q.class == Lookup && !q.group.has(looksUp): // trials that hang must not keep the node from checking the primary
 		return true
 	}
 	return l.budget.admits(q.class, another) || q.leases == 0 && l.budget.admits(q.class, l.needOf(q))
+}
+
+// waitersFillLimit reports whether leases that wait have half of what pins leave under a limit on q's role or database.
+// As in the budget, a queue leaves a quarter of that to others.
+func (l *ledger) waitersFillLimit(q *queue) bool {
+	fills := func(of Plea, limits ...int) bool {
+		return slices.ContainsFunc(limits, func(limit int) bool {
+			if limit <= 0 {
+				return false
+			}
+			most := (limit - l.count(func(s *slot) bool { return of.counts(s) && s.pinned })) / 2
+			if q.leases > 0 {
+				most = most * 3 / 4
+			}
+			return l.count(func(s *slot) bool {
+				return of.counts(s) && s.charged && !s.pinned && s.queue.waits() && s.queue.class == q.class
+			}) >= max(1, most)
+		})
+	}
+	key, nodes := q.group.key, l.nodes()
+	role, database := q.group.rights.Limits()
+	return fills(Plea{Role: key.user}, l.roleLimit(key.user), (role+nodes-1)/nodes) ||
+		fills(Plea{Database: key.database}, l.databaseLimit(key.database), (database+nodes-1)/nodes)
 }
 
 func looksUp(s *slot) bool { return s.queue.class == Lookup && s.queue.leases > 0 }

@@ -63,12 +63,14 @@ func (p *Pool) sweep(now time.Time) {
 
 // ageLeases stops counting on the end of those that have lasted.
 func (p *Pool) ageLeases(now time.Time) {
+	p.budget.stuck = 0
 	for _, s := range p.slots {
 		if now.Sub(s.since) > briefLease {
 			p.crowd.count(s, false)
 		}
 		if now.Sub(s.since) > dueWithin {
 			p.setDue(s, false)
+			p.budget.stuck += one(s.charged && s.queue.class == Replay)
 		}
 	}
 }

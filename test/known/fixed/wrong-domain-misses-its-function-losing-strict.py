@@ -10,13 +10,12 @@ def play(server, endpoint):
     server.sql(
         "DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s",
         "CREATE FUNCTION s.above(int, int) RETURNS bool STRICT LANGUAGE plpgsql AS 'BEGIN RETURN $1 > coalesce($2, 0); END'",
-        f"CREATE DOMAIN s.d AS int CHECK (s.above(VALUE, {0 if CONTROL else 'NULL'})); CREATE TABLE s.t (v s.d)",
+        f"CREATE DOMAIN s.d AS int CHECK (s.above(VALUE, {0 if CONTROL else 'NULL'})); CREATE TABLE s.t (v s.d); CREATE TABLE s.u (v s.d)",
     )
-    forms = ["INSERT INTO s.t VALUES (%d)", "BEGIN; INSERT INTO s.t VALUES (%d); COMMIT"]
-    endpoint.sql(*(form % 1 for form in forms * 2))
+    forms = ["INSERT INTO s.%s VALUES (%d)", "BEGIN; INSERT INTO s.%s VALUES (%d); COMMIT"]
+    endpoint.sql(*(form % ("t", 1) for form in forms * 2))
     server.sql("ALTER FUNCTION s.above CALLED ON NULL INPUT")
-    clients = [endpoint.wire() for _ in forms]
-    return [client.query(form % -1).code for client, form in zip(clients, forms, strict=True)]
+    return [endpoint.wire().query(form % (table, -1)).code for table in "ut" for form in forms]
 
 
 def case(site):

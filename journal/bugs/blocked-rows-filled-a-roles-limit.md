@@ -1,0 +1,13 @@
+# Blocked rows filled a role's limit
+
+Case: `hang-rows-behind-one-lock-fill-a-roles-limit-and-stop-all-its-tables`. Found by a model testing merged writes.
+
+**How it showed.** Under `max-role-backends`, `max-database-backends` or a `CONNECTION LIMIT`, a crowd behind one row stopped inserts into all other tables, which got 53000.
+
+**Cause.** The share of rows that wait was taken from the node's budget alone.
+
+**Fix.** They also have at most half of what pins leave under each of those limits. Of the server's, a node counts its equal part.
+
+**Cost.** More of such a crowd wait in the node, and not in the lock's queue.
+
+**Test.** The case, under all three limits.
