@@ -134,7 +134,9 @@ func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	switch c.Verb {
 	case classify.Listen, classify.Unlisten:
 		return isPlainChannel(&c.Name) && !sqltext.IsNoName(c.Name.String())
-	case classify.Ping, classify.OwnPID, classify.UnlistenAll, classify.CloseAll, classify.DeallocateAll:
+	case classify.OwnPID:
+		return !s.m.pool.PlentyFor(s.client.Login)
+	case classify.Ping, classify.UnlistenAll, classify.CloseAll, classify.DeallocateAll:
 		return true
 	case classify.Begin, classify.Start:
 		return only

@@ -127,6 +127,9 @@ func (s *session) watchBackend() error {
 	if s.awaitsDraws() || s.begin != "" {
 		s.client.Raw.SetReadDeadline(time.Now().Add(retryInterval))
 		defer s.disarm()
+	} else if s.onlyShown() {
+		s.arm()
+		defer s.disarm()
 	}
 	stop := s.link.watch(s.wake)
 	if !s.woken.Load() {
@@ -140,6 +143,8 @@ func (s *session) watchBackend() error {
 		return s.retryDraws()
 	case s.begin != "":
 		return s.sendHeldBegin()
+	default:
+		return s.yieldShown()
 	}
 	return nil
 }

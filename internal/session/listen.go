@@ -100,13 +100,6 @@ func (s *session) deliverNotifications(ctx context.Context) (err error) {
 	return err
 }
 
-// noteShownPID follows a statement that is about to run.
-func (s *session) noteShownPID(summary *classify.Summary) {
-	if summary.ShowsPID {
-		s.shownPID, s.link.shown = s.link.conn.PID, true
-	}
-}
-
 // showSenders takes notifications of which the client's own have its process ID. A client knows those by the ID that it
 // was told last, so they get that one, and no other may have it.
 func (s *session) showSenders(notifications []byte) {

@@ -31,6 +31,7 @@ func (s *session) save() error {
 	l.unfit = l.unfit || stray
 	s.takeOwnership()
 	s.noteLurking()
+	s.keepShown()
 	s.reportParams()
 
 	switch {

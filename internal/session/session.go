@@ -221,6 +221,9 @@ func (s *session) serveNext() error {
 		return s.passMessage()
 	}
 	s.beginRequest()
+	if err := s.yieldShown(); err != nil {
+		return err
+	}
 	if s.link == nil {
 		if done, err := s.serveLocally(); done || err != nil {
 			return err

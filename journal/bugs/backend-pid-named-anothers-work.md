@@ -10,8 +10,15 @@ Case: `wrong-cancel-by-backend-pid-hits-another-client`. Found by a model checki
 
 **Tried.** Closing after every mention would cost a backend for each `WHERE pid <> pg_backend_pid()` of a monitor. Pins would run out.
 
-**Cost.** A new backend for each transaction with a call of the second kind: a model testing passing through measured 68 a second in place of 7,600, with 32 clients. The lone call's ID means nothing to `pg_locks`, a direct connection or another node: `wrong-lone-pg-backend-pid-names-no-process`. That is new only on a quiet node, where a client happened to stay on one backend. The fix stays, since the old bug harmed other clients. An ID from inside an expression, a function, `RETURNING` or `pg_stat_activity` is still not followed: `wrong-cancel-by-a-computed-backend-pid-hits-another-client`.
+**Cost.** A new backend for each transaction with a call of the second kind: a model testing passing through measured 68 a second in place of 7,600, with 32 clients. The lone call's ID means nothing to `pg_locks`, a direct connection or another node: `wrong-lone-pg-backend-pid-names-no-process`. That is new only on a quiet node, where a client happened to stay on one backend. The fix stays, since the old bug harmed other clients.
 
-**Not built.** The ID of a closed backend cancels nothing: `wrong-aliased-pg-backend-pid-names-a-closed-backend`. The pool could keep that backend idle for its client alone. That holds only while there is room and no queue, and each rule that counts a login's backends would have to know of it.
+**Second fix.** The first broke plain use: `wrong-lone-pg-backend-pid-names-no-process` and `wrong-aliased-pg-backend-pid-names-a-closed-backend`, found by models testing passing through.
+Now a client that has learnt the ID keeps its backend under a spare pin. It looks ten times a second whether the pool is full or paused, or anybody has waited for a second, and then closes the backend.
+So pins cannot run out. Every call in a query counts, in an expression or `RETURNING` too, unless it is only compared or stored.
 
-**Tests.** The case, and `TestCancelByALearnedProcessIDHitsNoOtherClient`.
+It costs such a client its merging, and its session ends with its backend, as a direct one does. That concerns at most a quarter of the pins.
+
+**Still open.** A node cannot keep a process for each of more clients than it has backends, so on a busy one the first fix is all there is.
+An ID from stored code or `pg_stat_activity` is not followed: `wrong-cancel-by-a-computed-backend-pid-hits-another-client`. The proof could mark code that calls the function, but audit triggers do, and each of their transactions would pay the cost above (judged on paper).
+
+**Tests.** The cases, `hang-clients-that-know-their-process-ids-keep-others-out` and `TestLearnedProcessIDNamesItsClientAlone`.

@@ -202,7 +202,7 @@ func TestClientsThatDifferInTheirNamesShareBackends(t *testing.T) {
 		name := fmt.Sprint("worker ", i)
 		c := s.app.Via(proxy.Addr).With("application_name", name).With("TimeZone", "Asia/Tokyo").Dial(t)
 		expect(t, "name", value(c, "SHOW application_name"), name)
-		pids[value(c, "SELECT (pg_backend_pid())")] = true
+		pids[value(c, "SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")] = true
 		c.MustQuery(t, ";") // answered once the backend is back
 	}
 	expect(t, "backends", len(pids), 1)

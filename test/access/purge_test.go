@@ -114,7 +114,7 @@ func TestOneTerminatedBackendEndsNoOtherClient(t *testing.T) {
 		busy.MustQuery(t, "BEGIN; "+insert)
 		s.exec(t, "ALTER ROLE app PASSWORD 'second'")
 		stuck := loginAfterChange(t, app)
-		s.terminate(t, stuck.MustQuery(t, "BEGIN; SELECT (pg_backend_pid())")[0])
+		s.terminate(t, stuck.MustQuery(t, "BEGIN; SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")[0])
 		expect(t, "the terminated client failed", stuck.Query("SELECT 1").Failed(), true)
 
 		s.awaitSweep(t, app)
@@ -129,7 +129,7 @@ func TestBackendWhoseEndGoesUnseenHidesNoPurge(t *testing.T) {
 	link, upstream := startRelay(t, s)
 	app := s.app.Via(harness.StartProxy(t, upstream, quickCache()...).Addr)
 	holder, intruder := app.Dial(t), app.Dial(t)
-	pid := holder.MustQuery(t, "BEGIN; SELECT (pg_backend_pid())")[0]
+	pid := holder.MustQuery(t, "BEGIN; SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")[0]
 	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
 	fresh := loginAfterChange(t, app)
 	fresh.MustQuery(t, insert)
@@ -155,7 +155,7 @@ func TestNothingOfAnIntruderRunsAfterAPurgeThatIsPartlyUnseen(t *testing.T) {
 				proxy := harness.StartProxy(t, upstream, quickCache()...)
 				app := s.app.Via(proxy.Addr)
 				holder, intruder := app.Dial(t), app.Dial(t)
-				pid := holder.MustQuery(t, "BEGIN; SELECT (pg_backend_pid())")[0]
+				pid := holder.MustQuery(t, "BEGIN; SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")[0]
 				s.exec(t, "ALTER ROLE app PASSWORD 'second'")
 				fresh := loginAfterChange(t, app)
 				if c.alone {
@@ -187,7 +187,7 @@ func TestTimeoutBehindAnUnreadResultEndsNoOtherClient(t *testing.T) {
 	proxy := harness.StartProxy(t, upstream, quickCache()...)
 	app := s.app.Via(proxy.Addr)
 	bystander, slow := app.Dial(t), app.Dial(t)
-	pid := slow.MustQuery(t, "BEGIN; SELECT (pg_backend_pid())")[0]
+	pid := slow.MustQuery(t, "BEGIN; SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")[0]
 	s.cutApp(t, link, proxy, pid) // an older backend would show that there was no purge
 	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
 	other := loginAfterChange(t, app)
@@ -205,7 +205,7 @@ func TestBackendsThatTimeOutEndNoClient(t *testing.T) {
 	s := oneSite(t, "ALTER ROLE app SET idle_session_timeout = '2s'")
 	app := s.app.Via(harness.StartProxy(t, s.URL, quickCache()...).Addr)
 	old := app.With("options", "-c idle_session_timeout=0").Dial(t)
-	held := old.MustQuery(t, "BEGIN; SELECT (pg_backend_pid())")[0]
+	held := old.MustQuery(t, "BEGIN; SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")[0]
 	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
 	harness.Eventually(t, "the new password to work", func() bool { return try(app.As("app", "second")) == "ok" })
 	harness.Eventually(t, "the idle backends to go", func() bool {

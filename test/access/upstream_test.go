@@ -103,7 +103,7 @@ func TestBackendThatWasBusyAtAFenceServesNoMore(t *testing.T) {
 	proxy := harness.StartProxy(t, hostsURL(s.Addr, standby.Addr), "--backend-wait", "10m")
 	c := s.app.Via(proxy.Addr).Dial(t)
 	c.MustQuery(t, "BEGIN; TABLE t")
-	pid := c.MustQuery(t, "SELECT (pg_backend_pid())")[0]
+	pid := c.MustQuery(t, "SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")[0]
 	s.admin.Exec(t, "ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()")
 	awaitUnready(t, proxy)
 	c.MustQuery(t, "COMMIT")
@@ -319,7 +319,7 @@ func TestHalfOpenLinkHoldsNoClient(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		link, upstream := startRelay(t, s)
 		c := s.app.Via(harness.StartProxy(t, upstream).Addr).Dial(t)
-		pid := c.MustQuery(t, "BEGIN; SELECT (pg_backend_pid())")[0]
+		pid := c.MustQuery(t, "BEGIN; SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")[0]
 		for _, l := range link.Links() {
 			if fmt.Sprint(l.PID()) == pid {
 				l.Freeze()

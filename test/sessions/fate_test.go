@@ -276,7 +276,7 @@ func TestPooledBackendOutlastsItsIdleTimeout(t *testing.T) {
 		c := s.proxied.Dial(t)
 		var pid string
 		for range 3 { // so that nothing is left to look up
-			pid = c.MustQuery(t, "SELECT (pg_backend_pid())")[0]
+			pid = c.MustQuery(t, "SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")[0]
 		}
 		watcher := s.behind.With("idle_session_timeout", "0").Dial(t)
 		harness.Eventually(t, "the backend to have idled", func() bool {
@@ -300,7 +300,7 @@ func TestUnscrubbedBackendTimesOutUnnoticed(t *testing.T) {
 		held, release := holdMessage(t, r, func(m faultlink.Message) bool {
 			return m.Dir == faultlink.ToServer && slices.Contains(pids, fmt.Sprint(m.Link.PID())) && pid.CompareAndSwap(0, m.Link.PID())
 		})
-		harness.Must(t, c.Send(harness.Query("SELECT (pg_backend_pid())")))
+		harness.Must(t, c.Send(harness.Query("SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")))
 		harness.Eventually(t, "a message to a pooled backend", held)
 		harness.Eventually(t, "the backend's end", func() bool { return !slices.Contains(watcher.MustQuery(t, pooled), fmt.Sprint(pid.Load())) })
 		release()

@@ -36,7 +36,7 @@ func TestFailedScrubShowsNobodyElsesValue(t *testing.T) {
 		owner.MustQuery(t, "SET app.mine = 'mine'; SET ROLE other")
 		twin.MustQuery(t, "SET app.mine = 'mine'; SET ROLE other")
 		next.MustQuery(t, "SET app.mine = ''")
-		const draw = "SELECT nextval('spare'), (pg_backend_pid()); CLOSE ALL; UNLISTEN * -- so that there is a scrub"
+		const draw = "SELECT nextval('spare'), (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid()); CLOSE ALL; UNLISTEN * -- so that there is a scrub"
 		shared := 0
 		for _, andLater := range []bool{false, true} {
 			for n, broken := int64(1), true; broken; n++ {
@@ -50,7 +50,7 @@ func TestFailedScrubShowsNobodyElsesValue(t *testing.T) {
 				}
 				r.SetRule(nil)
 				for _, c := range []*harness.Client{twin, next} {
-					if c.MustQuery(t, "BEGIN; SELECT (pg_backend_pid())")[0] == pid {
+					if c.MustQuery(t, "BEGIN; SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")[0] == pid {
 						shared++
 					}
 					if replies := c.Query(readLastval); replies.Code() != undrawn {
@@ -106,14 +106,14 @@ func TestStatementDoesNotRunIfItsBackendKeepsAnothersValue(t *testing.T) {
 func TestUnconfirmedBackendServesNobody(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		c := s.proxied.Dial(t)
-		acquaint(t, s, "SELECT (pg_backend_pid())")
+		acquaint(t, s, "SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")
 		held, release := holdMessage(t, r, func(m faultlink.Message) bool {
 			return m.Is(faultlink.ToClient, 'C') && bytes.HasPrefix(m.Body, []byte("DISCARD TEMP"))
 		})
 		defer release()
-		harness.Must(t, c.Send(harness.Query("SET work_mem = 5000; SELECT (pg_backend_pid())")))
+		harness.Must(t, c.Send(harness.Query("SET work_mem = 5000; SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")))
 		harness.Eventually(t, "a scrub", held)
-		other := s.proxied.Value(t, "SELECT (pg_backend_pid())")
+		other := s.proxied.Value(t, "SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")
 		release()
 		if own := c.Receive().Rows(); len(own) != 1 || own[0] == other {
 			t.Errorf("backend %s has served the next client, and %q the first", other, own)
@@ -156,12 +156,12 @@ func TestCommonWorkCostsNoErrorAndNoBackend(t *testing.T) {
 			SELECT id FROM pg_temp.testfunc(); DROP FUNCTION IF EXISTS pg_temp.testfunc();`
 		elsewhere, pids := s.behind.Dial(t), map[string]bool{}
 		work := func(c *harness.Client, round int, middle string) {
-			pids[c.MustQuery(t, fmt.Sprint("SET app.tenant = ", round, "; SELECT (pg_backend_pid())"))[0]] = true
+			pids[c.MustQuery(t, fmt.Sprint("SET app.tenant = ", round, "; SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())"))[0]] = true
 			elsewhere.MustQuery(t, "CREATE TEMP TABLE passing (id serial); ANALYZE passing; DROP TABLE passing")
 			for _, sql := range []string{"BEGIN", "SET LOCAL app.tenant = 0", middle, "COMMIT", "UPDATE t SET v = 'x'"} {
 				c.MustQuery(t, sql)
 			}
-			pids[c.MustQuery(t, "SELECT (pg_backend_pid())")[0]] = true
+			pids[c.MustQuery(t, "SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")[0]] = true
 			c.MustQuery(t, ";")
 		}
 		for round := range 12 {

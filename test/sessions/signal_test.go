@@ -121,18 +121,24 @@ func TestAnotherCursorUnderTheCallsPortalSignalsNobody(t *testing.T) {
 	})
 }
 
-func TestCancelByALearnedProcessIDHitsNoOtherClient(t *testing.T) {
+func TestLearnedProcessIDNamesItsClientAlone(t *testing.T) {
 	eachLoneNode(t, func(t *testing.T, s *stage, _ *harness.Postgres) {
-		watched, other, watchdog := s.proxied.Dial(t), s.proxied.Dial(t), s.behind.Dial(t)
-		expectValues(t, watched, "SELECT pg_backend_pid()", fmt.Sprint(watched.PID))
+		other, watchdog := s.proxied.Dial(t), s.behind.Dial(t)
+		watchdog.MustQuery(t, "CREATE TABLE asked (n int)")
 		for _, ask := range []harness.Step{
-			harness.Extended("SELECT pg_catalog.pg_backend_pid()"), harness.Query("SELECT pg_backend_pid() AS pid"), harness.Query("BEGIN; SELECT pg_backend_pid(); COMMIT"),
+			harness.Query("SELECT pg_backend_pid()"), harness.Extended("SELECT pg_catalog.pg_backend_pid()"), harness.Query("SELECT pg_backend_pid() AS pid"),
+			harness.Query("BEGIN; SELECT pg_backend_pid(); COMMIT"), harness.Query("SELECT CAST(pg_backend_pid() AS text)"), harness.Query("VALUES (pg_backend_pid())"),
+			harness.Query("WITH p AS (SELECT pg_backend_pid()) TABLE p"), harness.Extended("INSERT INTO asked VALUES (1) RETURNING pg_backend_pid()"),
 		} {
+			watched := s.proxied.Dial(t)
 			pid := watched.Do(ask).Rows()[0]
-			watched.MustQuery(t, ";") // answered once the backend is back
 			other.MustQuery(t, "BEGIN; SELECT 2")
-			watchdog.MustQuery(t, "SELECT pg_terminate_backend("+pid+", 60000)")
+			expectValues(t, watched, "SELECT pg_backend_pid()", pid)
+			expectValues(t, watchdog, "SELECT pg_terminate_backend("+pid+", 60000)", "t")
 			other.MustQuery(t, "COMMIT")
+			if rows := watched.Query("SELECT 2").Rows(); len(rows) > 0 {
+				t.Errorf("a terminated client got %v", rows)
+			}
 		}
 	})
 }

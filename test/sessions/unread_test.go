@@ -111,7 +111,7 @@ func TestSessionWithoutAPinEndsRatherThanLoseState(t *testing.T) {
 func TestSessionEndsIfItsBackendIsLostBeforeItsStateIsRead(t *testing.T) {
 	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
 		c := s.proxied.Dial(t)
-		pid := c.MustQuery(t, "BEGIN; SELECT (pg_backend_pid()) FROM take_lock(99)")[0]
+		pid := c.MustQuery(t, "BEGIN; SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid()) FROM take_lock(99)")[0]
 		c.MustQuery(t, "INSERT INTO keyless VALUES ('committed')")
 		held, release := holdMessage(t, r, func(m faultlink.Message) bool {
 			return m.Is(faultlink.ToServer, 'Q') && bytes.Contains(m.Body, []byte("is_holdable")) && bytes.Contains(m.Body, []byte("advisory"))
@@ -149,7 +149,7 @@ func TestWaitingSessionTakesAPinThatComesFree(t *testing.T) {
 		if replies := c.Receive(); replies.Failed() {
 			t.Fatalf("got:\n%v", replies)
 		}
-		expectValues(t, c, "SELECT (pg_backend_pid()), pg_advisory_unlock(99)", pid+"|t")
+		expectValues(t, c, "SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid()), pg_advisory_unlock(99)", pid+"|t")
 	})
 }
 

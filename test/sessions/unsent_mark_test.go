@@ -24,7 +24,7 @@ func TestBackendLostWhileTheNodeTakesAMarkLeavesNoDoubt(t *testing.T) {
 		t.Cleanup(r.Close)
 		proxy := harness.StartProxy(t, db.Via(r.Addr()).URL(), "--connect-timeout", "5m")
 		c := db.Via(proxy.Addr).Dial(t)
-		pid := c.MustQuery(t, "BEGIN; INSERT INTO t VALUES (1); SELECT (pg_backend_pid())")[0]
+		pid := c.MustQuery(t, "BEGIN; INSERT INTO t VALUES (1); SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")[0]
 
 		marks, resume := make(chan struct{}, 100), make(chan struct{})
 		r.SetRule(func(m faultlink.Message) faultlink.Action {

@@ -96,7 +96,7 @@ func TestReadingAllStateChangesNothing(t *testing.T) {
 		pg.Admin().Exec(t, "ALTER ROLE app SET app.secret = 'default'")
 		a := s.proxied.With("statement_timeout", "50000").With("DateStyle", "ISO").With("temp_buffers", "2000").Dial(t)
 		const work = `CREATE TEMP TABLE beside (id serial) ON COMMIT DROP; INSERT INTO beside DEFAULT VALUES;
-			SELECT run('SELECT 1'), (pg_backend_pid()), current_setting('statement_timeout'), current_setting('app.secret')`
+			SELECT run('SELECT 1'), (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid()), current_setting('statement_timeout'), current_setting('app.secret')`
 		first, before := a.MustQuery(t, work), s.probes(t, "settings")
 		for range 10 {
 			if got := a.MustQuery(t, work); !slices.Equal(got, first) {

@@ -18,6 +18,7 @@ const (
 	Setting  // another backend might refuse one of its settings; lasts until they change
 	Frozen   // a prepared statement has the time of its Parse
 	Unmarked // its own notifications may be still to come; lasts until its next transaction
+	Shown    // it knows the backend's process ID; lasts while backends are plenty
 )
 
 func (h Holds) String() string {
@@ -25,7 +26,7 @@ func (h Holds) String() string {
 	for i, reason := range [...]string{
 		"temporary objects", "advisory locks", "held cursors", "statements prepared by a function",
 		"state that cannot be read back", "a failed probe", "a setting that another backend might refuse", "a time fixed by a prepared statement",
-		"notifications that may be still to come",
+		"notifications that may be still to come", "a process ID that it has asked for",
 	} {
 		if h&(1<<i) != 0 {
 			reasons = append(reasons, reason)

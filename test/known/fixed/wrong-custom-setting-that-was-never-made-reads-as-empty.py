@@ -36,7 +36,7 @@ def case(site):
         first = client.execute(sql, *values) if values else client.query(sql)
         client.must("ROLLBACK")
         seen = first.gist, client.must(read)
-        pid = client.must("SELECT (pg_backend_pid())")[0]
+        pid = client.must("SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")[0]
         client.must(";")  # answered once the backend is free again
         client.close()
         return seen, pid

@@ -16,11 +16,11 @@ def case(site):
 
     def answers(endpoint):
         client = endpoint.wire()
-        ((_, used),) = client.must("SELECT similarity('cat', 'cart'), (pg_backend_pid())")
+        ((_, used),) = client.must("SELECT similarity('cat', 'cart'), (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())")
         others = []
         while endpoint is not server and len(others) < 10:  # other clients' transactions take that backend
             others.append(endpoint.wire())
-            if others[-1].must("BEGIN; SELECT (pg_backend_pid())") == [(used,)]:
+            if others[-1].must("BEGIN; SELECT (SELECT pid FROM pg_stat_get_activity(NULL) WHERE pid = pg_backend_pid())") == [(used,)]:
                 break
         return [client.query(sql).gist for sql in ("SHOW pg_trgm.similarity_threshold", "SET pg_trgm.similarity_threshold = 30")]
 

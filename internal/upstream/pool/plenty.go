@@ -1,0 +1,29 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+// Plenty reports whether a client may keep a pinned backend that it could do without.
+func (l *Lease) Plenty() bool {
+	p := l.pool
+	p.mu.Lock()
+	defer p.unlock()
+	return l.slot != nil && p.mayPin(l.slot.group) && p.leavesRoom(0)
+}
+
+// PlentyFor reports whether that would hold for one more such client, and pins would still be few.
+func (p *Pool) PlentyFor(login backend.Login) bool {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.fewPins(login, ConnectionLimits{}, 1) && p.leavesRoom(1)
+}
+
+// leavesRoom reports whether nobody would miss so many more places. A long wait shows any other limit than the budget.
+func (p *Pool) leavesRoom(more int) bool {
+	waits := func(q *queue) bool { return q.head() != nil && time.Since(q.head().arrived) > longPinWait }
+	return !p.paused && p.budget.room(another) > more && !slices.ContainsFunc(p.queues, waits)
+}
