@@ -10,4 +10,8 @@ Case: `wrong-busy-row-gets-the-lock-timeout-of-another-row`. Found by a model te
 
 **Cost.** A crowd in which each waits for a row of its own has no witness, and outlives its timeout again: `wrong-crowd-behind-many-locked-rows-outlives-its-lock-timeout`. That case replaces two plays of `TestCrowdKeepsItsTimeouts`. We took a late row for the lesser harm.
 
+**Tried since.** Any long wait at the table as the witness again, but with tries of 25 ms in place of 2. Both cases were then right. But a row whose lock changes hands a little more slowly would get the false 55P03 again,
+and 150 such tries hold free rows up for nearly 4 s. So it was not kept. `wrong-crowd-behind-one-lock-times-out-late` still had 289 of 300 stored.
+Left to try: a second backend that reads from `pg_locks` which transaction each try waits for.
+
 **Test.** The case.

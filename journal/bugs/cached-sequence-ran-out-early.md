@@ -24,6 +24,9 @@ One writer then used 1.00 IDs a row, and four used 1.02 to 1.05.
 **Left open.** The cache is still lost when backends alternate: with several nodes, or other busy tables. Keeping it would make a client's IDs fall, which they never do directly.
 A transaction that passes through loses it too, since only `DISCARD SEQUENCES` hides its `currval()` from the backend's next client.
 
+**Tried for transactions.** Leaving that out while a backend's next client is the same. The open case was then right. But with one other client reading between the transactions, the 200th ID was still 9,901.
+So it would mend only an idle node, and was not kept. Only a pin for each such client is left to try.
+
 **Considered.** Giving the rest back by `setval`. No lock that a writer may take keeps others from drawing meanwhile, so it could repeat IDs.
 
 **Test.** `TestCachedSequenceLosesNoValues`, and `TestIDsFollowEachOtherWithACache` as before.

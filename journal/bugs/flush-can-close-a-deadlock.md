@@ -54,4 +54,7 @@ So such a server's locks are listed more often. The case was then right on 18. I
 
 **Left open.** That millisecond; a session with another `deadlock_timeout` than the flush's role has; and a check that the server runs late.
 
+**A fourth attempt** made flushes wary from 20 ms of any session's wait, in place of 400. The open case was then right in three runs of three. With an own timeout of 100 ms in place of 300, one of three still had a victim.
+Flushes on hot keys wait that long for each other, and so would mostly be wary. It was not kept. Nothing is left to try but flushes of one row.
+
 **Test.** `TestFlushMakesNoBystanderADeadlocksVictim`, with upserts, updates, a trigger, a new key, a parent and units.

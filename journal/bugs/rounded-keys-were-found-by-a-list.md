@@ -15,7 +15,7 @@ Cases: `loss-rows-under-any-form-of-rounded-key-meet-after-a-pause`, `loss-rows-
 
 Two clients that send without a pause would have kept a distance of a second for ever, since each answer then comes a second after the other's. So a client whose row was held is apart from others by no more than the time since.
 
-**Cost.** After a pause, a row under a key of unknown grain can wait as long as the pause lasted, even if the key is in fact by the millisecond or the day. Behind a locked table such rows are stored up to 250 ms late. Neither was measured under load.
+**Cost.** After a pause, a row under a key of unknown grain can wait as long as the pause lasted, even if the key is in fact by the millisecond or the day. Behind a locked table such rows are stored up to 250 ms late. With 40 clients on three shared cores, three such tables kept their rates within a tenth, in one run each. At 300 rows a second, two went from about 3 ms to 6 or 7.
 
 **Still open.** `loss-transactions-keyed-by-a-rounded-time-meet-after-a-stall`. A transaction's `now()` is fixed by its first statement, before the node can know what it will write. So only spacing all
 transactions that have waited for a backend would do, and by seconds. That is the third attempt of the first fix, for all work: it stalled the node at a grain of a millisecond. No new build was tried, and nothing is left to try for the kind.

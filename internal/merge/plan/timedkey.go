@@ -67,6 +67,9 @@ func (b *builder) timedKey(key catalog.Key) (timed TimedKey, ok bool) {
 		if asGiven && c.direct && !key.NullsMeet {
 			timed.voids = append(timed.voids, c.slots...)
 		}
+		if len(key.Columns) == 1 && c.changed && value.IsString(c.base.OID) {
+			timed.Rest = append(timed.Rest, b.consultedSlots(c)...)
+		}
 		for _, from := range b.sourcesOf(c) {
 			timed.Rest = append(timed.Rest, from.slots...)
 			switch cut := truncation.FindStringSubmatch(strings.NewReplacer(rowTime, "t", runningClock, "t").Replace(from.sql)); {
@@ -96,6 +99,17 @@ func (b *builder) sourcesOf(c *column) []*column {
 	return slices.DeleteFunc(slices.Clone(b.row), func(from *column) bool {
 		return from != c && (!c.Generated || !b.generatedFrom(c, from)) && (!b.partitionsGenerate() || !b.mayHoldTime(from))
 	})
+}
+
+// consultedSlots returns those that a trigger may make c's value of. Without them, all rows of the table would wait for each other.
+func (b *builder) consultedSlots(c *column) (slots []int) {
+	work := b.functionOf(b.assigner(Events(b.Insert), c.Name)).Work
+	for _, from := range b.row {
+		if work != nil && slices.Contains(work.Consulted, from.Name) {
+			slots = append(slots, from.slots...)
+		}
+	}
+	return slots
 }
 
 // partitionsGenerate reports whether a partition may compute a column otherwise than the table.

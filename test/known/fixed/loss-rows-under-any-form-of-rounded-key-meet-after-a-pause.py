@@ -24,6 +24,7 @@ FORMS = {
     "hour_too": "(k int, hour timestamptz DEFAULT date_trunc('hour', now()), at timestamp(0) DEFAULT now(), UNIQUE (k, hour, at))",
     "a_null": "(k int, channel int, at timestamp(0) DEFAULT now(), UNIQUE NULLS NOT DISTINCT (k, channel, at))",
     "a_trigger": "(k int, at bigint" + KEY + "; CREATE TRIGGER stamp BEFORE INSERT ON @ FOR EACH ROW EXECUTE FUNCTION stamp()",
+    "a_label": "(k int, label text UNIQUE); CREATE TRIGGER label BEFORE INSERT ON @ FOR EACH ROW EXECUTE FUNCTION label()",
 }
 
 
@@ -32,6 +33,7 @@ def case(site):
     server.sql(
         "CREATE DOMAIN seconds AS numeric(12) DEFAULT extract(epoch FROM now())",
         "CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.at := extract(epoch FROM clock_timestamp()); RETURN NEW; END'",
+        "CREATE FUNCTION label() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.label := NEW.k || to_char(clock_timestamp(), ' SSSS'); RETURN NEW; END$$",
         *(f"CREATE TABLE @ {form}".replace("@", name) for name, form in FORMS.items()),
     )
     node = site.proxy(server)
