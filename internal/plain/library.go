@@ -54,9 +54,10 @@ func (w *walk) callC(f *function, t *trigger) {
 			return
 		}
 	}
+	believed := f.Result != triggerOID // the server makes no use of a C trigger's volatility, so nothing keeps that true
 	switch library := libraryOf(f.Library); {
-	case f.Volatility == catalog.Immutable || f.Internal || f.Extension == "unaccent":
-	case f.Volatility != catalog.Volatile || computingLibrary.MatchString(library):
+	case believed && f.Volatility == catalog.Immutable || f.Internal || f.Extension == "unaccent":
+	case believed && f.Volatility != catalog.Volatile || computingLibrary.MatchString(library):
 		w.behave(w.where, conduct{kinds: varies})
 	case f.Result == triggerOID && (bookkeepingLibrary.MatchString(library) || library == "temporal_tables" && w.keepHistory(t)):
 		w.behave(w.where, conduct{kinds: varies | Writes})

@@ -218,6 +218,8 @@ func (s *session) awaitBarrier(checked bool) error {
 		case wasCancelled(err) && !l.reach.Kinds.Has(stores) && !s.m.barrier.StandbyAway(l.conn): // it was not meant for this read
 		case errors.Is(err, barrier.ErrNoBackend) && s.tx == wire.TxIdle && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
 			return doubt.SecureBy(s.runBarrier)
+		case errors.Is(err, barrier.ErrNoBackend) && s.tx == wire.TxOpen && l.block == blockChained && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
+			return s.outsideChain(func() error { return doubt.SecureBy(s.runBarrier) })
 		default:
 			return err
 		}

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strconv"
 	"time"
@@ -81,7 +82,7 @@ func (s *session) takeDraws(row []string) {
 	case len(texts) == 1:
 		l.draws = drewNothing
 	case len(texts) == 2 || sources == 1 && lastval != "":
-		s.sequences.Absorb([][]string{texts}, carry.Draws{})
+		s.sequences.Absorb([][]string{texts})
 		l.draws = drawsRead
 	default: // only the probe can tell which sequence lastval is from
 		l.draws = drawsUnread
@@ -104,9 +105,43 @@ func (s *session) probeSequences() error {
 		s.sequences = carry.Sequences{}
 		return nil
 	default:
-		s.sequences.Absorb(rows, d)
+		s.sequences.Absorb(rows)
+		s.endDroppedDraw(d, true)
 	}
 	return err
+}
+
+// lastvalSQL fails in the same words if nothing was drawn, and if the sequence is gone. Only the line of the server's source differs.
+const lastvalSQL = "SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 1; SET LOCAL exit_on_error = off; SELECT pg_catalog.lastval() /* pgcarpool expects an error */"
+
+// endDroppedDraw forgets lastval if the backend has drawn since, from a sequence that is gone. inDoubt says whether it does so too if that cannot be told.
+func (s *session) endDroppedDraw(d carry.Draws, inDoubt bool) {
+	if !d.Drops || !s.sequences.HasLast() {
+		return
+	}
+	l := s.link
+	_, err := s.ask(lastvalSQL)
+	if err == nil || isDenial(err) {
+		return
+	}
+	line := undefinedAt(err)
+	if line != "" && l.undrawnAt == "" {
+		ctx, cancel := context.WithTimeout(s.ctx, asideTimeout)
+		defer cancel()
+		_, err = s.m.pool.ScriptAs(ctx, s.client.Login, "DISCARD SEQUENCES; "+lastvalSQL)
+		l.undrawnAt = undefinedAt(err)
+	}
+	if known := line != "" && l.undrawnAt != ""; known && line != l.undrawnAt || !known && inDoubt {
+		s.sequences.ForgetLast()
+	}
+}
+
+// undefinedAt returns that line, or "" for any other outcome.
+func undefinedAt(err error) string {
+	if !wire.HasCode(err, "55000") {
+		return ""
+	}
+	return asServerError(err).Field('L')
 }
 
 // insistOnDrawn waits briefly for a pin or for the lock's end, before it gives a value up.

@@ -41,8 +41,7 @@ func (s *session) passMessage() error {
 func (s *session) forward(typ byte, body []byte) error {
 	simple := typ == wire.MsgQuery || typ == wire.MsgFunctionCall
 	if s.large = s.large || len(body) > wire.Unmetered; s.skipping {
-		s.skip(typ, body)
-		return nil
+		return s.skip(typ, body)
 	}
 	if e, err := s.catchUpNotifications(); err != nil {
 		return err

@@ -151,6 +151,28 @@ func (s *session) reopening() string {
 	if s.tx != wire.TxOpen || s.holds != 0 || s.listener != nil || s.leftState() {
 		return ""
 	}
+	return s.beginAlike()
+}
+
+// outsideChain ends a block that has just been chained, does some work, and opens one like it.
+func (s *session) outsideChain(work func() error) error {
+	begin := s.beginAlike()
+	if begin == "" {
+		return errUnreplicated
+	}
+	_, err := s.ask("ROLLBACK")
+	if err == nil {
+		err = work()
+	}
+	if err == nil {
+		s.link.query([]byte(begin), op{hidden: true, asked: true})
+		_, err = s.takeAnswer()
+	}
+	return err
+}
+
+// beginAlike returns a BEGIN with the modes of such a block, or "" if they could not be read.
+func (s *session) beginAlike() string {
 	modes, err := s.ask(modesSQL)
 	if err != nil { // a loss shows again at the next read
 		s.rechain(err)

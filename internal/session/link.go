@@ -30,6 +30,7 @@ type link struct {
 	leftovers []lease.Statement // what must run ahead of the next lease. By itself it would cost a round trip
 
 	libraries    libraries // that it has been made to load
+	undrawnAt    string    // the line of its error for lastval before any draw, once that is known
 	hadTemporary bool      // it has a temporary schema, which also fixes its temp_buffers
 	drawsLocked  bool      // the last probe of its sequences has met a lock
 	unmarked     bool      // it may have sent a notification since its last mark

@@ -201,11 +201,16 @@ func (s *session) skipArrived() (whole bool) {
 	return false
 }
 
-// skip takes a message that follows an error in its request.
-func (s *session) skip(typ byte, body []byte) {
-	if s.refusal.cause != nil {
-		s.weighMessage(typ, body)
+// skip takes a message that follows an error in its request. A Query behind a refusal would get no answer, and its client,
+// which may expect no error there, would never send a Sync. pg8000 does that behind a refused Describe.
+func (s *session) skip(typ byte, body []byte) error {
+	if s.refusal.cause == nil {
+		return nil
 	}
+	if s.weighMessage(typ, body); typ == wire.MsgQuery && !s.isFollowed() {
+		return s.endRefused(s.refusal.cause)
+	}
+	return nil
 }
 
 // refuse fails a request that has certainly stored nothing. If its end has yet to come, the rest is skipped.

@@ -60,6 +60,12 @@ type Draws struct {
 const noneDroppedSQL = "pg_catalog.int84eq(GREATEST(pg_catalog.pg_stat_get_xact_tuples_inserted(2224::pg_catalog.oid), " +
 	"pg_catalog.pg_stat_get_xact_tuples_deleted(2224::pg_catalog.oid)), 0)"
 
+// noneGoneSQL is also true if all that it has made are still there, in its present transaction.
+var noneGoneSQL = "(CASE WHEN " + noneDroppedSQL + " THEN true ELSE " + anewSQL(`(pg_catalog.int84eq(pg_catalog.pg_stat_get_xact_tuples_deleted(2224::pg_catalog.oid), 0)
+AND pg_catalog.int8eq(pg_catalog.pg_stat_get_xact_tuples_inserted(2224::pg_catalog.oid), (SELECT pg_catalog.count(*) FROM pg_catalog.pg_lock_status()
+JOIN pg_catalog.pg_sequence ON seqrelid OPERATOR(pg_catalog.=) relation JOIN pg_catalog.pg_attribute a ON attrelid OPERATOR(pg_catalog.=) relation AND attnum OPERATOR(pg_catalog.=) 1
+WHERE pg_catalog.int4le(pg_catalog.age(a.xmin), 0) AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid()) AND pg_catalog.texteq(mode, `+literal("AccessExclusiveLock")+"))))") + " END)"
+
 // NarrowingSQL returns the query for Narrow, if that may spare a probe much, or save a value. It lists the sequences that
 // were read, and any that were dropped. A pinned backend may also have drawn from its cache, which no count shows.
 func (q *Sequences) NarrowingSQL(d Draws, pinned bool) string {
@@ -137,7 +143,7 @@ func OIDArray(oids []uint32) string {
 }
 
 // Absorb takes a probe's answer, and forgets each value that it leaves in doubt. It passes over other texts.
-func (q *Sequences) Absorb(rows [][]string, d Draws) {
+func (q *Sequences) Absorb(rows [][]string) {
 	drewLast := false
 	for _, text := range slices.Concat(rows...) {
 		v, ok := parseValue(text)
@@ -160,9 +166,6 @@ func (q *Sequences) Absorb(rows [][]string, d Draws) {
 		case q.last.Readable == v.Readable && q.last.Value == v.Value:
 			q.last = v
 		}
-	}
-	if d.Drops && !drewLast {
-		q.last = merge.SequenceValue{}
 	}
 }
 

@@ -20,7 +20,13 @@ type Sequences struct {
 }
 
 // Any reports whether there is a value to fall back on.
-func (q *Sequences) Any() bool { return len(q.current) > 0 || q.last != merge.SequenceValue{} }
+func (q *Sequences) Any() bool { return len(q.current) > 0 || q.HasLast() }
+
+// HasLast reports whether there is one for lastval.
+func (q *Sequences) HasLast() bool { return q.last != merge.SequenceValue{} }
+
+// ForgetLast makes lastval fail.
+func (q *Sequences) ForgetLast() { q.last = merge.SequenceValue{} }
 
 // Drew takes the values that a merged row has drawn.
 func (q *Sequences) Drew(values []merge.SequenceValue) {
@@ -118,7 +124,7 @@ func (q *Sequences) lastvalWhen(call classify.SequenceCall, site *Site) string {
 	test, ok := site.lacksLast(call)
 	held := func(v merge.SequenceValue) bool { return !site.lacked(v.OID) }
 	if site.Dropped || site.DroppedEarlier {
-		test, ok = noneDroppedSQL+" AND "+test, ok && site.reads != nil
+		test, ok = noneGoneSQL+" AND "+test, ok && site.reads != nil
 	}
 	switch {
 	case !ok, q.last.OID == 0 && (!q.last.Readable || slices.ContainsFunc(q.current, held)):

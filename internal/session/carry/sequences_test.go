@@ -31,7 +31,7 @@ func TestRepeatedProbesDoNotGrowWithTheSequences(t *testing.T) {
 	}
 	d := Draws{Unnamed: true}
 	for range 20 {
-		q.Absorb(nil, d)
+		q.Absorb(nil)
 	}
 	if len(q.current) != 2000 {
 		t.Errorf("the probes left %d values", len(q.current))

@@ -204,8 +204,7 @@ func (s *Site) lacksLast(call classify.SequenceCall) (test string, ok bool) {
 	}
 	n, ok := s.reads[0]
 	test = fmt.Sprintf("pg_catalog.int8eq(%s, %s)", s.sumSQL(), s.countSQL("0", strconv.FormatInt(n, 10)))
-	each := fmt.Sprintf("pg_catalog.int4eq(pg_catalog.length(pg_catalog.query_to_xml(%s, false, true, %s)::pg_catalog.text), 0)",
-		"$pgcarpool_test$SELECT WHERE NOT "+test+"$pgcarpool_test$", literal(" "))
+	each := anewSQL(test)
 	switch {
 	case s.Lasting || call.NoSubquery:
 	case s.misses == "":
@@ -215,6 +214,12 @@ func (s *Site) lacksLast(call classify.SequenceCall) (test string, ok bool) {
 		return s.untilDDL(test, each), ok
 	}
 	return each, ok
+}
+
+// anewSQL has a function run a test, so that its subqueries run each time, and where none may stand.
+func anewSQL(test string) string {
+	return fmt.Sprintf("pg_catalog.int4eq(pg_catalog.length(pg_catalog.query_to_xml(%s, false, true, %s)::pg_catalog.text), 0)",
+		"$pgcarpool_test$SELECT WHERE NOT "+test+"$pgcarpool_test$", literal(" "))
 }
 
 // untilDDL returns a test that rests on a proof only while no relation has changed since the survey.
