@@ -18,7 +18,7 @@ So pins cannot run out. Every call in a query counts, in an expression or `RETUR
 
 It costs such a client its merging, and its session ends with its backend, as a direct one does. That concerns at most a quarter of the pins.
 
-**Still open.** A node cannot keep a process for each of more clients than it has backends, so on a busy one the first fix is all there is.
+**Still open.** A node cannot keep a process for each of more clients than it has backends, so on a busy one the first fix is all there is: `wrong-backend-pid-names-no-process-on-a-busy-node`.
 An ID from stored code or `pg_stat_activity` is not followed: `wrong-cancel-by-a-computed-backend-pid-hits-another-client`. The proof could mark code that calls the function, but audit triggers do, and each of their transactions would pay the cost above (judged on paper).
 
 **Tests.** The cases, `hang-clients-that-know-their-process-ids-keep-others-out` and `TestLearnedProcessIDNamesItsClientAlone`.
