@@ -40,6 +40,8 @@ a default of another table, or a function that draws nothing itself, may read th
 So one unused function would limit a whole database to as many writers as there are pins. Nor is it exact: a function that is created after the draw, or that builds its SQL,
 is not seen. Today's error comes at the first try, every time, and stores nothing wrong. It was not kept, and the case stays open.
 
+With only spare pins, as [for process IDs](bugs/backend-pid-named-anothers-work.md), nobody would be refused. But an application would then pass its tests with a few clients, and fail under load (judged on paper).
+
 ### Planting on demand, built
 
 [plant-on-demand.patch](plant-on-demand.patch) runs the `ALTER SEQUENCE` only ahead of a statement whose stored code is proved to call `currval` or `lastval`, in a transaction that has not drawn. It makes the case right.

@@ -20,3 +20,5 @@ A model testing that found the rest (`wrong-timeout-ahead-of-a-pipelined-savepoi
 | Wait on past the timeout, for up to `backend-wait` | Built, and it kept the sessions. Undone, since a wait is promised to end at `statement_timeout` |
 | An ERROR | node-postgres sends its next query whatever the answer to a pool's `SET`, and that would run in the wrong schema |
 | Answer the `SET`, and apply it later | Only a server can tell whether it is valid |
+
+**Left to try.** The last, for a whitelist of commands that cannot fail. `SET ROLE` and a time zone would not be among them, and no write could merge until a backend had run it. It has not been built.
