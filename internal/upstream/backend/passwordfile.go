@@ -57,6 +57,23 @@ func (p *ownPassword) logIn(login Login, dial func(Login) (*Conn, error)) (*Conn
 	return c, err
 }
 
+// keepPasswords has a new target go on with those in use, until they are refused. Hosts that are given the primary's share that.
+func (t *target) keepPasswords(old *target, primary string) {
+	var shared string
+	if h, listed := t.hostAt(primary); listed {
+		shared = *h.password.text.Load()
+	}
+	for _, h := range t.hosts {
+		from := h.address
+		if t.source.PasswordFile != "" || shared != "" && *h.password.text.Load() == shared {
+			from = primary
+		}
+		if earlier, known := old.hostAt(from); known {
+			h.password.text.Store(earlier.password.text.Load())
+		}
+	}
+}
+
 // explain adds what the operator may have missed to the refusal of a password.
 func (p *ownPassword) explain(e *wire.Error, user, text string) *wire.Error {
 	if text == "" {

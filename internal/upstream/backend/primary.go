@@ -64,7 +64,7 @@ func (u *Upstream) dialHost(ctx context.Context, t *target, h host, login Login,
 			return dialIn(t, login)
 		})
 	}
-	if kind == Own && login.User == t.own.User && login.Secret == t.own.Secret {
+	if kind == Own && login.User == t.own.User {
 		return h.password.logIn(login, dial)
 	}
 	return dial(login)

@@ -41,6 +41,7 @@ func (c Change) DropsPrimary() bool {
 func (c Change) Apply() {
 	c.u.mu.Lock()
 	defer c.u.mu.Unlock()
+	c.next.keepPasswords(c.u.target.Load(), c.u.primary.address)
 	c.u.target.Store(c.next)
 	c.u.prefer(c.u.primary.address)
 }

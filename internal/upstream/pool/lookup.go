@@ -27,24 +27,14 @@ func (p *Pool) acquireFresh(ctx context.Context, login backend.Login, kind backe
 	return p.wait(ctx, &r)
 }
 
-// acquireOwn leases a backend of the proxy's own login. If the secret in use
-// has stopped working, the configured one may have been reloaded since. While the primary
-// is down, its successor's refusal looks like no answer, so then both are tried in turn.
+// acquireOwn leases a backend of the proxy's own login. After a refusal it dials anew, since the password may have changed.
 func (p *Pool) acquireOwn(ctx context.Context, fresh bool) (*Lease, error) {
-	own := p.Own()
-	if fresh {
-		p.mu.Lock()
-		inUse := own
-		inUse.Secret = p.groupFor(own, backend.Own).secret
-		p.unlock()
-		lease, err := p.acquireFresh(ctx, inUse, backend.Own, request{})
-		if !isRefusal(err) && !wire.HasCode(err, codeUnavailable) || inUse == own {
+	if !fresh {
+		if lease, err := p.acquire(ctx, use{class: Lookup, kind: backend.Own}, p.Own(), backend.Settings{}); !isRefusal(err) {
 			return lease, err
 		}
-	} else if lease, err := p.acquire(ctx, use{class: Lookup, kind: backend.Own}, own, backend.Settings{}); !isRefusal(err) {
-		return lease, err
 	}
-	return p.acquireFresh(ctx, own, backend.Own, request{})
+	return p.acquireFresh(ctx, p.Own(), backend.Own, request{})
 }
 
 // isRefusal reports whether a request failed because the server does not admit its login.

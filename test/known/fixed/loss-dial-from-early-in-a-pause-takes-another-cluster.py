@@ -19,7 +19,6 @@ def case(site):
     node = site.proxy(url, "--connect-timeout", "1m", "--pause-timeout", "0")
     client, console = node.wire(), node.wire(database="pgcarpool")
     console.must("PAUSE; RESUME")  # a first pause needs the health checks
-    stranger.start()
     client.must("BEGIN; SELECT now()")
     console.send(Query("PAUSE"))
     assert until(lambda: "paused" in node.get("/readyz")[1], 60)
@@ -32,6 +31,7 @@ def case(site):
 
     link.inspect = hold_a_login
     assert held.wait(60)
+    stranger.start()
     client.must("COMMIT")
     assert console.read().ok
     primary.stop()
