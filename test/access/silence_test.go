@@ -40,6 +40,23 @@ func TestSilentPrimaryIsLeftWithoutWaitingOutAnyLimit(t *testing.T) {
 	}
 }
 
+func TestMovedAddressIsTriedThoughTheCheckWasAcknowledged(t *testing.T) {
+	s := oneSite(t)
+	standby := startStandby(t, s)
+	link, upstream := startRelay(t, s)
+	proxy := harness.StartProxy(t, upstream, endless...)
+	awaitCheck(t, s.admin)
+	rule, hit := faultlink.Once(func(m faultlink.Message) bool { return m.Is(faultlink.ToClient, 'D') }, faultlink.Action{Then: faultlink.Freeze})
+	link.SetRule(rule)
+	harness.Must(t, (<-hit).Blackhole())
+	harness.Must(t, link.SetLoss(1))
+	awaitStandby(t, s)
+	harness.Must(t, standby.Promote(t.Context()))
+	link.SetTarget(standby.Addr)
+	harness.Must(t, link.AdmitNewLinks())
+	proxy.AwaitLog(t, "timeline=2")
+}
+
 func TestHiccupLeadsToNoCopyThatWasPromotedEarlier(t *testing.T) {
 	s := oneSite(t)
 	copied := startStandby(t, s)

@@ -34,7 +34,7 @@ func connect(ctx context.Context, of *atomic.Pointer[target], h host, directTLS 
 	c := &Conn{channel: channel{stream: raw, raw: raw, host: h, target: of, directTLS: directTLS}}
 	c.server.address = h.address
 	if c.probe, err = newProbe(c.raw); err == nil {
-		err = c.setSilence(silence)
+		err = c.setSilence(silence, General)
 	}
 	if err == nil && h.tls != nil {
 		err = c.within(ctx, c.encrypt)

@@ -47,7 +47,7 @@ func (u *Upstream) equip(c *Conn, kind Kind) error {
 	case Own:
 		c.fixed = ownSettings(c.Version)
 	}
-	if err := c.setSilence(silence); err != nil || c.fixed == (Settings{}) {
+	if err := c.setSilence(silence, kind); err != nil || c.fixed == (Settings{}) {
 		return err
 	}
 	var sql strings.Builder

@@ -187,6 +187,9 @@ func (u *Upstream) enrol(ctx context.Context, c *Conn, hostIndex int, began uint
 	u.noteReplayed(c)
 	c.Generation, c.Defaults.system, c.Defaults.rewinds = u.Generation(), u.lineage.system, u.history.rewinds
 	u.mu.Unlock()
+	if c.own {
+		u.checked.CompareAndSwap(nil, c)
+	}
 	if isNew && c.own {
 		_ = u.renewSeal(ctx, c) // the next check tries again
 	}

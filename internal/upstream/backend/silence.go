@@ -26,14 +26,18 @@ func silenceParams(silence time.Duration) map[string]string {
 }
 
 // setSilence sets how long the server may leave packets unacknowledged.
-func (c *Conn) setSilence(silence time.Duration) error {
+func (c *Conn) setSilence(silence time.Duration, kind Kind) error {
 	c.silence = silence
 	tcp, ok := c.raw.link.(*net.TCPConn)
 	if !ok {
 		return nil
 	}
 	interval := time.Duration(keepaliveSeconds(silence)) * time.Second
-	return tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: interval, Interval: interval, Count: keepaliveProbes})
+	config := net.KeepAliveConfig{Enable: true, Idle: interval, Interval: interval, Count: keepaliveProbes}
+	if kind == Own { // a check whose query was acknowledged has nothing to resend
+		config.Idle, config.Count = time.Second, keepaliveProbes+1
+	}
+	return tcp.SetKeepAliveConfig(config)
 }
 
 // linkState is what the kernel knows of a link.
@@ -42,6 +46,6 @@ type linkState struct {
 	// nothing is being sent. TCP_USER_TIMEOUT always would, but also ends the link to a server that is too busy to read.
 	unacknowledged time.Duration
 	quiet          time.Duration // since data last came
-	resending      bool          // a packet has been waiting too long for its acknowledgment
+	resending      bool          // a packet has been waiting too long for its acknowledgment, or a keepalive is
 	unread         int
 }

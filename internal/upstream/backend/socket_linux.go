@@ -19,7 +19,7 @@ func readLinkState(socket syscall.RawConn) (state linkState) {
 		if info.Probes > 1 || info.Unacked > 0 && info.Last_data_sent > answerMillis {
 			state.unacknowledged = time.Duration(info.Last_ack_recv) * time.Millisecond
 		}
-		state.resending = info.Retransmits > 0
+		state.resending = info.Retransmits > 0 || info.Probes > 0
 		state.quiet = time.Duration(info.Last_data_recv) * time.Millisecond
 		state.unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ)
 	})
