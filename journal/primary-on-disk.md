@@ -36,3 +36,15 @@ That replaces the exception for lone hosts and the writing to other clusters' li
 
 Keying the list by the node's `listen` address was rejected on paper: pods share that, and a replacement may have another.
 A drill's node that runs while all others are down still costs a `PAUSE`, if its host then does not answer. Nothing tells that from a failover.
+
+## Failing closed, built and not kept
+
+[wait-for-all-hosts.patch](wait-for-all-hosts.patch) takes no first or restarted primary while a listed host does not say what it is, unless the node is paused.
+In each of the three open cases the node then refused the old primary, on 18. But 12 of 40 fixed cases with standbys or several hosts failed, since it refused true primaries too.
+A dead standby would stop each new node, and a pair with a shared disk, whose second host is always down, would stop at each restart. The manual of 0.3.0 says that a dead host only costs time.
+
+No rule can do both. `loss-new-node-takes-an-old-primary-that-alone-answers` shows the node the same server and the same closed port whether or not the standby was promoted before it stopped.
+Nor does a late answer decide: "primary stopped, standby promoted, primary started" is a failover, or a drill during a restart, by the operator's intention alone. And by then rows are confirmed.
+
+What was kept is the part with evidence: [a wait for a host that says that it is recovering](bugs/old-primary-came-up-first.md).
+Left to try is the patch with exceptions for a server that was promoted in its present run, has a synchronous standby, or serves other nodes. It would still stop a lone node beside a dead standby.

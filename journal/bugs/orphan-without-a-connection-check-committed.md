@@ -16,3 +16,5 @@ This comes after the wait for commits, so that none which waits for a standby is
 **What remains,** by reading. A node with an empty or unwritable folder, a replication connection that has raised the setting, and a procedure that also catches its cancel. The first is `wrong-replaced-nodes-backend-commits-in-a-pause-without-the-connection-check`.
 
 **Test.** The case, in test/known/fixed.
+
+**Not built for that case:** marking each backend that has raised the setting, as by an advisory lock. Clients would see the mark and could drop it, and a `SET` inside the transaction would come before it. Nothing else was tried.
