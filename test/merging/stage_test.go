@@ -46,7 +46,7 @@ const (
 func newStage(t *testing.T, pg *harness.Postgres, schema []string, proxyArgs ...string) *stage {
 	t.Helper()
 	if usesICU.MatchString(strings.Join(schema, ";")) && pg.Install != harness.Installs(t)[0] && // the newest must have it
-		pg.Admin().Value(t, "SELECT count(*) FROM pg_collation WHERE collprovider = 'i'") == "0" {
+		pg.Admin().Value(t, "SELECT count(*) FROM pg_collation WHERE collname = 'en-x-icu'") == "0" {
 		t.Skip("this server was built without ICU")
 	}
 	rolesMu.Lock()
