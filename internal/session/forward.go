@@ -166,8 +166,16 @@ func (s *session) catchUp() error {
 	if s.link.ops.Head() == nil {
 		return nil
 	}
-	s.link.send = wire.AppendEmpty(s.link.send, wire.MsgFlush)
+	s.link.send, s.link.caughtUp = wire.AppendEmpty(s.link.send, wire.MsgFlush), true
 	return s.exchange()
+}
+
+// heedCancel fails the request ahead of a statement, which may be nil, if the backend may have been idle for the client's cancel.
+// The end of a transaction is left to run.
+func (s *session) heedCancel(st *prepared.Statement) {
+	if s.link.caughtUp && s.cancelled.Load() && !s.killed.Load() && !s.skipping && (st == nil || !endsTransaction(s.summaryOf(st))) {
+		s.link.fail(errCancelled())
+	}
 }
 
 // maySync reports whether the client's pipeline has not failed so far. After an error, a Sync of the session's own
@@ -275,6 +283,7 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 		l.run(acceptDDL)
 	}
 	s.noteAdjusts(summary, v)
+	defer s.heedCancel(st)
 	return s.lendStatements(st, v, early)
 }
 
@@ -328,6 +337,7 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 	} else if admitted != nil && admitted.Summary.Plannable {
 		summary = admitted.Summary
 	}
+	s.heedCancel(o.stmt)
 	if err := s.leadUpToExecute(summary); err != nil {
 		return err
 	}

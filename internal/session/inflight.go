@@ -23,6 +23,7 @@ type inFlight struct {
 	recovers bool // end the failed state of one
 	halved   bool // and are the rest of a Query whose first statement was sent alone
 	resets   bool // reset settings
+	caughtUp bool // the backend has answered some, and was then idle
 	nests    bool // only open or end a nested block in an empty one
 
 	locks     bool // a Parse of the client's holds its tables until the Sync

@@ -56,6 +56,7 @@ func (s *session) forwardParse(body []byte) error {
 	if summary := s.summaryOf(st); summary.Analysed && summary.Strings && hasContainer(st.SQL, s.dialect) {
 		s.notePlans(summary, s.resolve(st, nil))
 	}
+	s.heedCancel(st)
 	st.Parsing = s.parsing
 	name := l.keep(p.Name)
 	l.locks = l.locks || st.Summary.Plannable && (st.Summary.Reads || st.Summary.Writes)
@@ -259,6 +260,7 @@ func (s *session) checkResult(name []byte, st *prepared.Statement) error {
 		return nil
 	}
 	s.setCopy(name, st, prepared.StandIn)
+	s.heedCancel(st) // which may have ended the look-up
 	l.failRetyped()
 	return s.catchUp()
 }
@@ -336,7 +338,7 @@ func (s *session) forwardDescribe(body []byte) error {
 	}
 	l.listings = nil
 	st := s.statements.Get(target.Name)
-	if st != nil {
+	if s.heedCancel(st); st != nil {
 		if err := s.leadUpToParse(st); err != nil {
 			return err
 		}

@@ -470,3 +470,24 @@ func TestCancelDuringAScrubIsForAStatementThatHasArrived(t *testing.T) {
 		}
 	})
 }
+
+func TestCancelBetweenRoundTripsStopsTheRest(t *testing.T) {
+	const write = "INSERT INTO keyless VALUES ('a')"
+	eachRelayedStage(t, func(t *testing.T, s *stage, r *faultlink.Relay) {
+		for _, messages := range []string{"B read | E | B write | E | S", "B read | E | P - " + write + " | B | E | S", "Ds read | B write | E | S", "Q EXECUTE read; " + write} {
+			c := s.proxied.Dial(t)
+			expectEnding(t, c.Do(parseMessages(t, "P read SELECT v AS awaited FROM keyless | P write "+write+" | S")), "", "I")
+			c.MustQuery(t, "BEGIN; SELECT v AS awaited FROM keyless; "+write)
+			held, release := holdMessage(t, r, func(m faultlink.Message) bool {
+				return m.Is(faultlink.ToServer, 'P') && bytes.Contains(m.Body, []byte("awaited"))
+			})
+			harness.Must(t, c.Send(parseMessages(t, messages)))
+			harness.Eventually(t, "the proxy's Parse", held)
+			harness.Must(t, c.Cancel(s.proxy.Addr))
+			release()
+			expectEnding(t, c.Receive(), canceled, "E")
+			c.MustQuery(t, "ROLLBACK")
+			expectEnding(t, c.Do(parseMessages(t, messages)), "", "I")
+		}
+	})
+}
