@@ -12,6 +12,6 @@ At first it did so even if the value had stayed the same, which a tester found (
 **Cost.** Such a change ends the older clients of a role without the right, once they need a new backend.
 
 **Open.** That role's clients still get other such defaults, as for logging and `temp_file_limit`: `wrong-connected-client-gets-a-default-that-it-may-not-set`.
-No login of the role can have the old value any more. The only other answer is to end all its clients whenever an operator turns logging on, which is worse.
+No login of the role can have the old value any more: tried on the server, a startup option, `SET` and `RESET` get 42501, and `RESET ALL` and `DISCARD ALL` leave the new one. The only other answer is to end all its clients whenever an operator turns logging on, which is worse.
 
 **Test.** The case.

@@ -27,4 +27,7 @@ If the catalog lacks one of them, the dial is repeated likewise.
 The counters were then tried, as part of the hash. The case passes, since its commands come from sessions that end and so send their counts. With both from one session that stays, clients still
 got the value that had gone. It would also repeat every role's logins after a change to any one, so it was not kept.
 
+The dead index entry was then tried in SQL. The backend counted it, but not once another login of the role had come between. With a snapshot held from before, it did so then too.
+That is left to build, and would cost each login a second backend.
+
 **Test.** `wrong-default-that-changes-and-changes-back-stays-in-a-backend`, `wrong-built-in-default-that-comes-and-goes-stays-in-a-backend`.

@@ -15,4 +15,7 @@ At first a mere overload of `citext` counted as a namesake too, which a model fo
 **Tried.** We built it without the rule on the right. The backend then stayed, and a role without that right stored three rows of three.
 Keeping the backend for the same role does not help, since a transaction names its role only once it has a backend. Only a change of some constraint makes a backend read the check again, and that needs DDL for each transaction.
 
+We also kept the backend for its one client. The case then passed, but two clients that took turns still opened 40 backends for 40 transactions, so that was not kept.
+Left to try: keeping it where every role that the login can take has the right.
+
 **Test.** The first case, and `spellings.sql` of `TestVerdicts`.

@@ -10,3 +10,5 @@ Case: `wrong-login-triggers-notice-is-lost`. Found by a model that checked the m
 
 **Still open.** `wrong-login-trigger-fires-for-shared-backends`. Only a superuser's `event_triggers=off` keeps a login from firing one, and that would turn off the triggers on DDL too.
 That the trigger sees the node's address is so behind any proxy: the server takes it from the socket.
+Tried on the server: an ordinary role gets 42501 for that option and for `session_replication_role`, and a read-only login fails with the trigger. For a superuser, `DISCARD ALL` turns all event triggers off again.
+So only a node that never opens a backend but at a client's login would be exact, and that is no pool.

@@ -12,3 +12,13 @@ old password, and the protocol cannot ask a client to log in again. Only a backe
 | `wrong-tenant-without-a-backend-is-ended-after-password-change` | A tenant needs a backend that logged in with its options | See [the fix for fewer tenants](tenant-ended-after-password-change.md) |
 | `wrong-migration-ends-clients-after-password-change` | A backend that has run a definition which the node had not read is closed | Keeping it would hand whatever that code has left to the next client |
 | `wrong-new-password-ends-clients-whose-role-has-no-backend` | With no backend to terminate, a purge cannot be seen, so [one is assumed](purge-found-no-backend.md) | Not assuming it revives an intruder. With more roles than backends, some role must be without one |
+
+## Built and run since
+
+| Case | What was built | Outcome |
+|---|---|---|
+| `wrong-tenant-without-a-backend-is-ended-after-password-change` | A backend for each tenant while any place is free, and not only half | Kept, and tested by `wrong-tenants-past-half-the-budget-are-ended-after-password-change`. It costs idle backends. The open case now has more tenants than backends |
+| The same | Also when that evicts another | Of 13 tenants on 12 backends, four were ended. Nothing is left to try |
+| `wrong-new-password-ends-clients-whose-role-has-no-backend` | No login's second backend takes another's last | The role kept its backend. But each idle role then takes a transaction from the busy ones, down to one, so it was not kept. [Up to half](blocked-roles-shut-out-another.md) are now promised. With more roles than backends nothing is left to try |
+
+Nothing was built for `wrong-pins-end-the-other-clients-of-an-expired-password`. Six pins need six backends from before an expiry that the node cannot foresee, so only a backend for each client would do.

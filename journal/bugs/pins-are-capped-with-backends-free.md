@@ -16,3 +16,5 @@
 So any cap only moves the refusal, and a higher one moves it to clients that have no part in it. A client's state needs a process of its own, and `max-backends` bounds those. It was not kept.
 
 **Not built.** A narrower rule for which migrations make an owner. A sequence's value could be held past the cap until another client needs the backend, but a migration that blocks inserts is just when one does.
+
+Judged again once [connected logins had a place each](blocked-roles-shut-out-another.md), with nothing built: the backends that are free are those very places, and a pin in one cannot be taken back.

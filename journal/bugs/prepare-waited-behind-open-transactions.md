@@ -11,4 +11,8 @@ The case now holds the transactions open itself.
 
 **Cost.** A Parse that waits for a migration can hold such a place. So two of them, and half, are never given to one.
 
-**Still open.** `hang-prepare-waits-behind-open-transactions-in-a-small-budget`: below 36 there are only those two. A Parse with a Describe waits too; lib/pq sends each query so, and its queue was left alone.
+**In a small budget.** Below 36 there are only those two. There, once any client has sent such a Parse, one of the clients' own places is kept for the next, at the cost of one open transaction.
+With 60 clients on 8 and on 24 backends, pgbench stalled in four runs of four before, and in none after. The test is `hang-pgbench-stalls-in-a-small-budget`.
+
+**Still open.** `hang-prepare-waits-behind-open-transactions-in-a-small-budget`: a node's very first such Parse finds no place kept, nor does any where clients have fewer than four.
+Always keeping it would end the first, but take a transaction from every small node, also where nobody prepares so. A Parse with a Describe waits too; lib/pq sends each query so, and its queue was left alone.

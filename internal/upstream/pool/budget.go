@@ -10,15 +10,17 @@ type budget struct {
 	size      int
 	rescues   bool // all clients may come to wait for a prepared transaction, or for a standby that connects through the node
 	overdraws bool // the size may fall below what clients hold, and the reserves then lie beside that; see places
+	prepares  bool // some client has sent a Parse by itself; see Prepares
 
-	leased   [classes]int // with pinned backends, and discarded ones that have not yet ended
-	evicting [classes]int // leases that are still replacing an evicted backend
-	pinned   int
-	lent     int // clients' leases that were given a kept place
-	due      int // those of them that are young, and so will soon give it back themselves
-	stuck    int // replays that have lasted, as of the last sweep
-	logins   int // that have a client without a pin, or are served
-	served   int // logins with a statement's lease that is neither pinned nor known to wait
+	leased    [classes]int // with pinned backends, and discarded ones that have not yet ended
+	evicting  [classes]int // leases that are still replacing an evicted backend
+	pinned    int
+	lent      int // clients' leases that were given a kept place
+	due       int // those of them that are young, and so will soon give it back themselves
+	preparing int // leases for such a Parse
+	stuck     int // replays that have lasted, as of the last sweep
+	logins    int // that have a client without a pin, or are served
+	served    int // logins with a statement's lease that is neither pinned nor known to wait
 }
 
 // need is how badly a queue needs a lease.
@@ -27,6 +29,7 @@ type need uint8
 const (
 	another         need = iota // it has one
 	firstOfUse                  // its login has leases for other uses
+	firstParse                  // the same, for Prepares
 	firstOfLogin                // only other roles of its database have any
 	firstOfDatabase             // none has
 	rescue                      // those who hold all the rest may be waiting for it
@@ -124,7 +127,7 @@ func (b *budget) room(n need) int {
 		kept = 0
 	case firstOfLogin:
 		kept = min(1, max(0, kept-1))
-	case firstOfUse: // one stays for another role, and one for another database
+	case firstOfUse, firstParse: // one stays for another role, and one for another database
 		kept = min(kept, max(2, kept/2))
 	case another:
 	}
@@ -136,6 +139,11 @@ func (b *budget) room(n need) int {
 // are at most half of what pins leave.
 func (b *budget) promised() int {
 	return max(0, min(b.logins, (b.forClients()-b.held())/2)-b.served)
+}
+
+// forParse returns how many of the clients' places await a Parse, since no spare one would serve it.
+func (b *budget) forParse() int {
+	return one(b.prepares && b.preparing == 0 && b.spare() <= 2 && b.forClients()-b.held() >= 4)
 }
 
 // limit returns how many leases of a class one queue can hold at once.
@@ -164,6 +172,7 @@ func (b *budget) admits(c Class, n need) bool {
 	within := n != another || b.leased[c] < b.limit(c)
 	owed := max(0, b.forPlain()-max(0, b.leased[Session]-b.pinned))
 	promised := b.promised() * one(c == Waiter || c != Flush && n < firstOfLogin)
+	promised += b.forParse() * one(c == Waiter || c != Flush && n < firstParse)
 	switch c {
 	case Lookup:
 		return b.leased[c] == 0 || b.leased[c] < b.limit(c) && b.free() > 0

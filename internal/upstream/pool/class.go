@@ -37,6 +37,8 @@ const Applies Table = 3
 // waits reports whether the use's leases wait for something that the login's other writes do not need.
 func (u use) waits() bool { return u.class == Waiter || u.class == Flush && u.table == Applies }
 
+func (u use) prepares() bool { return u.class == Session && u.table == Prepares }
+
 func (u use) finishesPrepared() bool { return u.class == Session && u.table == TwoPhase }
 
 // ofClients reports whether the class's leases last for as long as clients and their locks have it.

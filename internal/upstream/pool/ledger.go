@@ -108,6 +108,8 @@ func (l *ledger) needOf(q *queue) need {
 		return another
 	case q.finishesPrepared():
 		return rescue
+	case q.prepares() && q.group.served:
+		return firstParse
 	case q.class == Flush, q.group.served:
 		return firstOfUse
 	case l.count(func(s *slot) bool { return works(s) && s.group.key.database == q.group.key.database }) > 0:

@@ -39,6 +39,11 @@ func (p *Pool) Uses() map[string]Use {
 	for pins := p.pinsWanted(func(*group) bool { return true }); smallest.maxHeld(false) < pins && smallest.size+p.senders < p.configured-leastGiven; {
 		smallest.size++
 	}
+	var checked int // logins that could not replace their last backend after a change of password
+	for _, g := range p.groups {
+		checked += one(g.checked && g.members.Len() > g.pinned && g.has((*slot).works))
+	}
+	smallest.size = max(smallest.size, min(smallest.size+checked-1, p.configured/2, p.config.MaxBackends-p.senders))
 	uses := map[string]Use{ofNode: {
 		Limit: p.configured, Holds: max(len(p.slots)+p.senders, p.config.MaxBackends),
 		Least: smallest.size + p.senders, Demand: whole.Demand,

@@ -124,6 +124,8 @@ func (p *Pool) charge(s *slot, q *queue) {
 	p.budget.lent += one(s.lent)
 	p.setDue(s, s.lent && !q.pins && q.class != Listen)
 	p.budget.leased[q.class]++
+	p.budget.preparing += one(q.prepares())
+	p.budget.prepares = p.budget.prepares || q.prepares()
 	q.leases++
 	p.crowd.count(s, q.class == Session)
 	p.setPinned(s, q.pins)
@@ -151,6 +153,7 @@ func (p *Pool) discharge(s *slot) {
 func (p *Pool) refund(s *slot) {
 	if s.charged {
 		p.budget.leased[s.queue.class]--
+		p.budget.preparing -= one(s.queue.prepares())
 		p.budget.lent -= one(s.lent)
 		p.setDue(s, false)
 		s.charged, s.lent = false, false

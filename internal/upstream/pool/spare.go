@@ -31,8 +31,8 @@ func (p *Pool) reserve(ctx context.Context, login backend.Login, hasCustoms bool
 		return s.works() && s.startup == login.Startup && (s.defaults == nil || s.defaults.Same(login.Defaults))
 	}
 	needed := !g.has(func(s *slot) bool { return s.state == dialing && s.queue.defaults != nil || p.lives(s) }) || hasCustoms && g.checked && !g.has(serves)
-	alone := g.checked && g.members.Len() > 1 && len(g.slots) == 1 // the end of that one would look like a purge
-	room := g.wantsSpare() && 2*(len(p.slots)+p.waiting(Lookup)) < p.budget.size
+	alone := g.checked && g.members.Len() > 1 && len(g.slots) == 1                             // the end of that one would look like a purge
+	room := g.wantsSpare() && (len(p.slots)+p.waiting(Lookup))*(2-one(needed)) < p.budget.size // a second one needs half to be free
 	p.unlock()
 	if needed && room {
 		p.openSpare(ctx, g, use{defaults: login.Defaults, startup: login.Startup})

@@ -1,4 +1,4 @@
-"""Clients have more different startup options than half the budget; after a change of password, those without a backend of their own get 28P01.
+"""Clients have more different startup options than there are backends; after a change of password, those without a backend of their own get 28P01.
 
 Control: the password is not changed.
 """
@@ -27,7 +27,7 @@ def case(site):
 
     def play(target):
         server.sql("ALTER ROLE app PASSWORD 'first'")
-        tenants = [connect(target, "first", options=f"-c app.tenant={n}") for n in range(10)]
+        tenants = [connect(target, "first", options=f"-c app.tenant={n}") for n in range(16)]
         if not CONTROL:
             server.sql("ALTER ROLE app PASSWORD 'second'")
         return [answer(tenant, "SELECT 2") for tenant in tenants]
