@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -21,14 +20,12 @@ type checkCommand struct {
 }
 
 func (cmd *checkCommand) Run() error {
-	ctx, stop := context.WithTimeout(context.Background(), commandTimeout)
-	defer stop()
 	nodes := int(cmd.Nodes)
 	if nodes == 0 {
 		nodes = max(len(cmd.Cancel.Peers), 1)
 	}
 	var err error
-	for _, finding := range check.Run(ctx, &cmd.Config, nodes, errorLog(&cmd.Config)) {
+	for _, finding := range check.Run(&cmd.Config, nodes, commandTimeout, errorLog(&cmd.Config)) {
 		fmt.Printf("%-8s %-16s %s\n", finding.Verdict, finding.Subject, finding.Text)
 		if finding.Verdict == check.Failed {
 			err = errors.New("a check failed")

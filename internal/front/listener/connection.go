@@ -3,6 +3,7 @@ package listener
 import (
 	"context"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/front/auth"
@@ -20,6 +21,7 @@ type connection struct {
 	*Server
 	raw     *dock.Conn
 	unwatch func() bool
+	entered func() // it may be repeated
 }
 
 // open runs on the accept loop, so it must not block.
@@ -30,7 +32,8 @@ func (s *Server) open(ctx context.Context, raw *dock.Conn) {
 		raw.Close()
 		return
 	}
-	c := &connection{Server: s, raw: raw}
+	s.entering.Add(1)
+	c := &connection{Server: s, raw: raw, entered: sync.OnceFunc(func() { s.entering.Add(-1) })}
 	c.unwatch = context.AfterFunc(ctx, func() { raw.Close() })
 	s.running.Go(func() {
 		var client *auth.Client
@@ -48,6 +51,7 @@ func (s *Server) open(ctx context.Context, raw *dock.Conn) {
 }
 
 func (c *connection) end() {
+	c.entered()
 	c.unwatch()
 	c.raw.Close()
 	c.sockets.give()
@@ -73,6 +77,7 @@ func (c *connection) admit(ctx context.Context) *auth.Client {
 func (c *connection) serve(ctx context.Context, client *auth.Client) {
 	switch {
 	case client.Console:
+		c.entered()
 		c.handlers.Console(ctx, client)
 		c.hangUp()
 	case c.closed.Load():
@@ -82,6 +87,7 @@ func (c *connection) serve(ctx context.Context, client *auth.Client) {
 		c.refuse(client, "max_clients", c.tooMany())
 	default:
 		defer c.clients.give()
+		c.entered()
 		// From here on, the death of this process must reach the client as a
 		// reset. Some drivers take an orderly close to mean that their insert
 		// was never read, and send it again. But after a reset, postgres.js 3

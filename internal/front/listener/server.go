@@ -27,6 +27,9 @@ import (
 // again at once while the machine is out of files or memory.
 const acceptRetry = 50 * time.Millisecond
 
+// loginGrace is how long a drain waits for logins under way. After a bare close, libpq would try no other host.
+const loginGrace = 5 * time.Second
+
 // keepAlive finds a vanished client in a minute, so that its transaction's
 // locks and its backend are freed.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 10 * time.Second, Count: 3}
@@ -55,8 +58,9 @@ type Server struct {
 	logins, sessions *contain.Place
 
 	cfg      atomic.Pointer[Config]
-	sockets  quota // every accepted connection
-	clients  quota // those that have a session
+	sockets  quota        // every accepted connection
+	clients  quota        // those that have a session
+	entering atomic.Int64 // connections that have been neither handed on nor turned away
 	draining atomic.Bool
 	closed   atomic.Bool // no new session may start
 
@@ -180,8 +184,13 @@ func (s *Server) DrainNow(ctx context.Context) error {
 	unbind(s.listeners)
 	ctx, stop := context.WithTimeoutCause(ctx, cfg.DrainTimeout, fmt.Errorf("drain-timeout of %s has passed", cfg.DrainTimeout))
 	defer stop()
+	grace, endGrace := context.WithTimeout(ctx, loginGrace)
+	defer endGrace()
 	if err := s.handlers.Drain(ctx); err != nil {
 		return fmt.Errorf("drain ended with %d clients still busy: %w", s.clients.used.Load(), context.Cause(ctx))
+	}
+	for s.accepting.Wait(); s.entering.Load() > 0 && grace.Err() == nil; {
+		time.Sleep(10 * time.Millisecond)
 	}
 	return nil
 }

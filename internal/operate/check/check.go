@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -43,14 +44,16 @@ func (s subject) is(verdict Verdict, format string, args ...any) Finding {
 	return Finding{verdict, string(s), fmt.Sprintf(format, args...)}
 }
 
-// Run tests cfg as one of the given number of like nodes.
-func Run(ctx context.Context, cfg *config.Config, nodes int, log *slog.Logger) []Finding {
+// Run tests cfg as one of the given number of like nodes. Each upstream has its own limit on time.
+func Run(cfg *config.Config, nodes int, limit time.Duration, log *slog.Logger) []Finding {
 	findings := []Finding{openFiles(cfg), listeners(cfg)}
 	for _, u := range cfg.Upstreams() {
 		if len(cfg.Upstreams()) > 1 {
 			findings = append(findings, subject("upstream").is(OK, "the next lines are about %s", u.Name))
 		}
+		ctx, cancel := context.WithTimeout(context.Background(), limit)
 		findings = append(findings, oneUpstream(ctx, u, nodes, log)...)
+		cancel()
 	}
 	return findings
 }
