@@ -47,7 +47,7 @@ type durability struct {
 	temporary   bool // the client has temporary objects, whose definitions no proof sees
 	detached    bool // a transaction may have been prepared, which puts what it has made out of sight
 	onlyRead    bool // the server has shown, behind the last statement, that no table is locked for writing
-	mergeable   bool // the request could have merged, so its counts are promised what a flush's are
+	mergeable   bool // the request is not known never to merge, so its counts are promised what a flush's are
 	interrupted bool // a commit has stopped waiting for its standby, or a barrier has failed
 	completed   bool // the last reply for the client has ended a statement
 }
@@ -58,11 +58,9 @@ func (l *link) nothingCommits() bool { return l.commit != commitsEarly && l.comm
 // noteAdmitted takes a statement that has been accounted for, and is about to be sent. It is nil for a FunctionCall.
 func (s *session) noteAdmitted(st *prepared.Statement) error {
 	l := s.link
-	l.temporary, l.mergeable = s.holds&carry.Temporary != 0, s.offered && s.merger.CouldHaveMerged()
-	commits := s.tx == wire.TxIdle && !l.block.opens()
-	if st != nil {
-		commits = commits && !st.Summary.Opens || st.Summary.Has(classify.Commit)
-	}
+	autocommit := s.tx == wire.TxIdle && !l.block.opens() && (st == nil || !st.Summary.Opens)
+	l.temporary, l.mergeable = s.holds&carry.Temporary != 0, autocommit && s.holds == 0 && (!s.offered || s.merger.CouldHaveMerged())
+	commits := autocommit || st != nil && st.Summary.Has(classify.Commit)
 	switch l.onlyRead = false; {
 	case !l.nothingCommits():
 	case commits && !l.executed && barrier.MarksMatter(l.conn) && (!l.proved(true) || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.conn)): // a check may fail
