@@ -131,6 +131,12 @@ func (e *Engine) planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f
 			conditions = append(conditions, catalog.CountsSQL)
 		}
 	}
+	if p.binding.MayNotice() {
+		if holds, err := b.Evaluate(hidesParamsSQL); holds != "t" {
+			return nil, cmp.Or(err, error(errShowsParams))
+		}
+		conditions = append(conditions, hidesParamsSQL)
+	}
 	if s.pathless {
 		condition, err := vetPathless(b, p.plan, f, ask)
 		if err != nil {
@@ -149,6 +155,10 @@ func (e *Engine) planOn(b *flush.Backend, recent catalog.Query, in plan.Input, f
 	}
 	return p, nil
 }
+
+const hidesParamsSQL = "pg_catalog.current_setting('log_parameter_max_length_on_error') OPERATOR(pg_catalog.=) '0'"
+
+var errShowsParams = &plan.Refusal{Reason: "it may send a notice, which would list a merged statement's parameters", Hint: "Set log_parameter_max_length_on_error to 0."}
 
 // vetNeeds checks the spellings that were lifted out of a form. The server never sees those, and a
 // reload or another primary can make it refuse them, so each flush checks them too.

@@ -19,6 +19,9 @@ const (
 	unbounded = 1 << 30
 )
 
+// MayNotice reports whether a function or an item of RETURNING may send a notice.
+func (b *Binding) MayNotice() bool { return b.Computed == unbounded }
+
 // CodeTooWide is the SQLSTATE of that failure.
 const CodeTooWide = "42704"
 
