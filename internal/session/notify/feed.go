@@ -37,6 +37,7 @@ type feed struct {
 	requests []*request // unanswered, oldest first
 	nextSync *request   // an unsent request that further Syncs can share
 	idle     *time.Timer
+	resting  bool // in awaitRoom
 }
 
 type channel struct {
@@ -48,6 +49,7 @@ type request struct {
 	subscriber *Subscriber // set for LISTEN
 	channels   []string    // set for LISTEN
 	syncs      bool
+	pulses     bool // nobody waits for it
 	done       chan struct{}
 
 	waiters []*Subscriber // to be woken by the answer
