@@ -140,6 +140,9 @@ func (w *waiter) until(sleep func() bool) (stop *Result) {
 	}
 }
 
+// unattended is how long a statement goes on without its client, which may send it and leave at once.
+const unattended = time.Second
+
 // interrupted returns why the statement must stop, or nil.
 func (w *waiter) interrupted() (stop *Result) {
 	switch {
@@ -149,7 +152,7 @@ func (w *waiter) interrupted() (stop *Result) {
 		return stopOverdue
 	case w.engine.ctx.Err() != nil:
 		return stopClosing
-	case w.bell.session.Gone():
+	case w.engine.now()-w.began >= unattended && w.bell.session.Gone():
 		return stopGone
 	}
 	return nil

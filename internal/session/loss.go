@@ -322,6 +322,8 @@ func (s *session) skipToSync() error {
 		}
 		if typ == wire.MsgSync {
 			return nil
+		} else if typ == wire.MsgQuery && len(s.in.Buffered()) == 0 { // its client owes no Sync, and waits for an answer
+			return errReset
 		}
 	}
 }

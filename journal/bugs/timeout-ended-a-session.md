@@ -19,6 +19,7 @@ A model testing that found the rest (`wrong-timeout-ahead-of-a-pipelined-savepoi
 |---|---|
 | Wait on past the timeout, for up to `backend-wait` | Built, and it kept the sessions. Undone, since a wait is promised to end at `statement_timeout` |
 | An ERROR | node-postgres sends its next query whatever the answer to a pool's `SET`, and that would run in the wrong schema |
+| Give a lone `SET` a kept place, as a lone Parse has | Built. Beside 48 transactions in a budget of 48, the first `SET` got through. A waiting transaction then had one place more, and the second did not. Undone |
 | Answer the `SET`, and apply it later | Only a server can tell whether it is valid |
 
 **Left to try.** The last, for a whitelist of commands that cannot fail. `SET ROLE` and a time zone would not be among them, and no write could merge until a backend had run it. It has not been built.
