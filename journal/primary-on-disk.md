@@ -31,7 +31,8 @@ A model testing restarts found these. Each case is in test/known/fixed.
 ## Its second form
 
 That last fix [lost rows](bugs/failover-with-one-host-was-not-noted.md), since a drill's node and one that follows a failover start alike. Only what happens afterwards differs: after a drill, a node still works on the primary.
-So each node now notes each primary, in its own cluster's list alone, with a number that orders all lists. A node whose primary still answers notes it again, unless another node has *moved* away from it.
+So each node now notes each primary, in its own cluster's list alone, with a number that orders all lists. A node whose primary still answers notes that. This outweighs another node's start elsewhere, or its move to an unlisted host (`hang-restarted-node-refuses-its-primary-after-another-node-moved-to-a-fork`).
+It leaves the order alone, or two nodes would keep overwriting each other.
 That replaces the exception for lone hosts and the writing to other clusters' lists.
 
 Keying the list by the node's `listen` address was rejected on paper: pods share that, and a replacement may have another.

@@ -35,6 +35,7 @@ const (
 type legacy struct {
 	Ready  bool
 	Paused bool
+	Since  time.Time // of that pause
 	Memory backend.Memory
 }
 
@@ -94,7 +95,7 @@ func (n *node) answerKin() {
 	upgrade.Handle(n.process, legacyTopic, func(context.Context, any) (map[string]legacy, error) {
 		all := map[string]legacy{}
 		for _, u := range n.upstreams {
-			all[u.name] = legacy{u.pool.Ready() == nil, u.pool.Paused(), u.hosts.Memory()}
+			all[u.name] = legacy{u.pool.Ready() == nil, u.pool.Paused(), u.pool.PausedSince(), u.hosts.Memory()}
 		}
 		return all, nil
 	})
@@ -139,7 +140,7 @@ func (n *node) catchUp(inherited map[string]legacy) error {
 		limit := time.After(2 * u.hosts.Config().ConnectTimeout)
 		for err := u.pool.Ready(); err != nil && (was.Ready || !known && len(inherited) > 0); err = u.pool.Ready() {
 			if was.Paused && u.pool.Down() {
-				if c, err := u.hosts.DialWith(context.Background(), u.hosts.Own(), backend.Own, backend.DialOptions{MayMove: true}); err == nil {
+				if c, err := u.hosts.DialWith(context.Background(), u.hosts.Own(), backend.Own, backend.DialOptions{MayMove: true, PausedAt: was.Since}); err == nil {
 					c.Quit()
 				}
 			}
@@ -196,6 +197,9 @@ func (n *node) succeed(set handover) error {
 			}
 		}
 		n.admin.SetSwitches(one.Name, switches)
+		if was := n.inherited[one.Name]; was.Paused {
+			n.upstreams[i].pool.InheritPause(was.Since)
+		}
 	}
 	n.gate.InheritConsoleLogins(set.Consoles)
 	if set.Reloaded.After(started) { // this process may have read the files before that

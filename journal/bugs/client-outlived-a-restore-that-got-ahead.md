@@ -8,7 +8,7 @@ Case: `wrong-client-outlives-a-restore-that-has-got-ahead`. Found by a model tes
 
 **Fix.** A recovery discards the server's statistics. If a server that has started cleanly has younger ones than the node's last check, it has had a recovery that the node did not see, and the clients are ended.
 
-**Cost.** So are they after a crash and a restart with no check between, or a reset of the statistics just before a restart.
+**Cost.** So are they after a crash and a restart with no check between. An operator's reset did that too at first (`wrong-reset-of-statistics-before-a-clean-restart-ends-all-clients`), so three kinds must now have the very same time.
 
 **Still open** for a copy of a stopped server, which needs no recovery: `wrong-client-outlives-a-cold-copy-that-has-got-ahead`. A restored server that has also crashed since passes too, by reading.
 A mark of the node's own after each check, such as a rolled-back transaction, would tell. It was not built: [the barrier](../durable-commits.md) and the checks rely on seeing that no transaction has ended.

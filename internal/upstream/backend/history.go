@@ -59,8 +59,9 @@ const (
 	resumedSQL = alike + `SELECT COALESCE(pg_last_wal_replay_lsn(), checkpoint_lsn) - '0/0',
 (split_part(next_xid, ':', 1)::int8 << 32) + split_part(next_xid, ':', 2)::int8, pg_last_wal_replay_lsn() IS NULL FROM pg_control_checkpoint()`
 
-	// recoveredSQL gives the age of the server's statistics, which each recovery discards.
-	recoveredSQL = alike + "SELECT date_part('epoch', now() - pg_stat_get_bgwriter_stat_reset_time())::numeric"
+	// recoveredSQL gives the age of the server's statistics, if a recovery has discarded them. Only that gives all kinds one time.
+	recoveredSQL = alike + `SELECT (SELECT date_part('epoch', now() - stats_reset)::numeric FROM pg_stat_get_archiver() JOIN pg_stat_get_wal() USING (stats_reset)
+WHERE stats_reset = pg_stat_get_bgwriter_stat_reset_time())`
 
 	// progressSQL also says whether no transaction that has written is still open, as one is that waits for a standby.
 	progressSQL = `SELECT lsn OPERATOR(pg_catalog.-) '0/0', xmax, pg_catalog.age(xmin::pg_catalog.xid) OPERATOR(pg_catalog.=) 0, s

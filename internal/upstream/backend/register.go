@@ -42,9 +42,11 @@ func (r register) path(system string) string {
 // entry is one primary in such a list.
 type entry struct {
 	Appointment
-	Turn  uint64 `json:",omitempty"` // orders the entries of all lists; an older version wrote none
-	First bool   `json:",omitempty"` // a node has started there, and none has moved there
-	Seal  lots   `json:",omitzero"`
+	Turn     uint64 `json:",omitempty"` // orders the entries of all lists; an older version wrote none
+	First    bool   `json:",omitempty"` // a node has started there, and none has moved there
+	Back     bool   `json:",omitempty"` // a node has gone back there from another of its hosts
+	Outlived uint64 `json:",omitempty"` // a node still used it after this turn
+	Seal     lots   `json:",omitzero"`
 }
 
 // registered returns a cluster's list. One that cannot be read is as none.
@@ -78,10 +80,12 @@ func (e entry) is(a Appointment) bool { return e.Place == a.Place || e.Started =
 // followers returns the primaries that were used after a: those promoted since, under whatever address, and those at the other hosts.
 // If a is not known to have been left, they are the used ones of its timeline.
 func (u *Upstream) followers(a Appointment) (later []entry, left bool) {
+	var outlived uint64
 	for _, e := range u.entries(a.System) {
 		switch {
 		case e.is(a):
-			later, left = nil, true
+			later, left, outlived = nil, true, e.Outlived
+		case e.Turn <= outlived && u.mayBeOutlived(e), a.lineage().succeeds(e.lineage()) && !e.Back:
 		case e.Address == a.Address:
 			later = nil
 		case e.lineage().succeeds(a.lineage()):
@@ -113,17 +117,18 @@ func (u *Upstream) enter(next Appointment) {
 		}
 	}
 	u.mu.Unlock()
-	u.note(next, moves, lots{})
+	u.note(next, moves)
 }
 
-// Reassert makes a primary that still works the latest again, if other nodes that share the folder have only started elsewhere, as for a drill.
+// Reassert notes that the primary still works, though other nodes that share the folder have gone elsewhere, as for a drill.
 func (u *Upstream) Reassert() {
 	u.mu.Lock()
-	present, seal := Appointment{u.place(), u.primary.started}, u.presentSeal()
+	present := Appointment{u.place(), u.primary.started}
 	u.mu.Unlock()
 	t := u.target.Load()
 	h, listed := t.hostAt(present.Address)
-	if later, left := u.followers(present); !listed || !left || slices.ContainsFunc(later, func(e entry) bool { return !e.First }) {
+	later, left := u.followers(present)
+	if !listed || !left || !slices.ContainsFunc(later, u.mayBeOutlived) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), u.config.ConnectTimeout)
@@ -132,27 +137,31 @@ func (u *Upstream) Reassert() {
 	if err != nil {
 		return
 	}
-	c.Quit()
-	u.electing.Lock()
-	defer u.electing.Unlock()
-	if u.knows(c) {
-		u.note(present, false, seal)
+	if c.Quit(); u.knows(c) {
+		u.amend(present, func(e *entry) { e.Outlived = later[len(later)-1].Turn })
 	}
 }
 
+// mayBeOutlived is false for a move to one of this node's hosts.
+func (u *Upstream) mayBeOutlived(e entry) bool {
+	return e.Turn != 0 && (e.First || !u.Lists(e.Address))
+}
+
 // note puts a primary at the end of its cluster's list.
-func (u *Upstream) note(a Appointment, moved bool, seal lots) {
+func (u *Upstream) note(a Appointment, moved bool) {
 	u.mu.Lock()
 	follows := u.appointed != nil
 	if u.mu.Unlock(); u.register == "" || follows || a.System == "" {
 		return
 	}
 	defer u.register.lock()()
-	next, several := entry{a, 1, !moved, seal}, len(u.target.Load().hosts) > 1
-	news := false // a node with one host waits for the disk only if there is something to lose
+	later, _ := u.followers(a)
+	next := entry{Appointment: a, Turn: 1, First: !moved, Back: slices.ContainsFunc(later, func(e entry) bool { return u.Lists(e.Address) })}
+	several, news := len(u.target.Load().hosts) > 1, false // a node with one host waits for the disk only if there is something to lose
 	for _, e := range u.entries(a.System) {
-		next.Turn, next.First = e.Turn+1, next.First && (e.First || !e.is(a))
-		news = news || !e.is(a)
+		if next.Turn, news = e.Turn+1, news || !e.is(a); e.is(a) {
+			next.First, next.Back = next.First && e.First, next.Back || e.Back && len(later) == 0
+		}
 	}
 	primaries := slices.DeleteFunc(u.registered(a.System), func(e entry) bool { return e.is(a) })
 	if err := u.register.write(a.System, append(primaries, next), several || news); err != nil && several {
@@ -160,13 +169,13 @@ func (u *Upstream) note(a Appointment, moved bool, seal lots) {
 	}
 }
 
-// noteSeal adds a seal to its primary's entry, and leaves the order alone.
-func (u *Upstream) noteSeal(a Appointment, seal lots) {
+// amend changes a primary's entry, and leaves the order alone.
+func (u *Upstream) amend(a Appointment, change func(*entry)) {
 	defer u.register.lock()()
 	primaries := u.registered(a.System)
-	if i := slices.IndexFunc(primaries, func(e entry) bool { return e.Appointment == a }); i >= 0 {
-		primaries[i].Seal = seal
-		_ = u.register.write(a.System, primaries, true) // without it, a return needs a pause
+	if i := slices.IndexFunc(primaries, func(e entry) bool { return e.Started == a.Started }); i >= 0 {
+		change(&primaries[i])
+		_ = u.register.write(a.System, primaries, true) // without it, a restart may need a pause
 	}
 }
 

@@ -65,7 +65,7 @@ func (u *Upstream) renewSeal(ctx context.Context, c *Conn) error {
 		return err
 	}
 	next.XIDs = slices.Concat(rows...)
-	u.noteSeal(of, next.lots)
+	u.amend(of, func(e *entry) { e.Seal = next.lots })
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.seal = next

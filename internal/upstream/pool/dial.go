@@ -60,7 +60,7 @@ func (p *Pool) open(r *request, m move, now time.Time) {
 		request: r, slot: &slot{group: g, kind: q.kind, startup: q.startup, state: dialing, cold: true, since: now, dialled: now}, victim: victim,
 		login:   backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret, Startup: q.startup},
 		assumed: g.defaults, params: q.defaults.Restoring(g.defaults), number: g.dials, first: len(g.slots) == 0, probes: m.probes,
-		generation: p.generation, paused: p.paused || p.redirected, pausedAt: p.pausedAt, roleHash: g.roleHash,
+		generation: p.generation, paused: p.paused || p.redirected, pausedAt: p.pausedSince, roleHash: g.roleHash,
 	}
 	if r.fresh {
 		d.login.Secret, d.login.KeepsState = r.secret, q.class == Session

@@ -86,7 +86,7 @@ func (p *Pool) Hold() {
 	defer p.unlock()
 	if !p.paused {
 		p.paused, p.settled, p.resumed = true, false, make(chan struct{})
-		p.pausedAt, p.pausedOn = time.Now(), p.System()
+		p.pausedAt, p.pausedSince, p.pausedOn = time.Now(), time.Now(), p.System()
 		for _, g := range p.groups {
 			g.passwordless = len(g.slots) > 0 && g.standing.Has(password.Unset)
 		}
@@ -239,6 +239,20 @@ func (p *Pool) PausedOn() string {
 	p.mu.Lock()
 	defer p.unlock()
 	return p.pausedOn
+}
+
+// PausedSince returns when the latest pause began, in whichever process.
+func (p *Pool) PausedSince() time.Time {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.pausedSince
+}
+
+// InheritPause takes a predecessor's PausedSince.
+func (p *Pool) InheritPause(since time.Time) {
+	p.mu.Lock()
+	defer p.unlock()
+	p.pausedSince = since
 }
 
 // Drain says that the node is stopping. Nobody can resume it then, so what a pause holds back is refused.

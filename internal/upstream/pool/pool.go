@@ -72,6 +72,7 @@ type Pool struct {
 	resumed             chan struct{} // closed when the latest pause ends
 	pausedAt            time.Time     // when it began
 	pausedOn            string        // see PausedOn
+	pausedSince         time.Time     // see PausedSince
 	passedSinceFence    bool          // see notePassed
 	triggerAsked        time.Time     // see OwnLoginWrites
 	redirected          bool          // upstream has changed in a pause, and no host has answered since

@@ -20,7 +20,7 @@ def play(site, fault):
         drill.promote()
     if fault != "dial":
         drill.sql("CHECKPOINT")
-        time.sleep(3)  # the server tells its times in whole seconds
+        time.sleep(4)  # a younger promotion is taken for a switchover
     if fault != "quiet restart":
         node.sql("INSERT INTO t VALUES (1)")
     if fault == "dial":
