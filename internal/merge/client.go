@@ -159,7 +159,6 @@ const (
 	reasonChanging  = "its table keeps changing"
 	reasonCompiles  = "it runs a function, and the session has a setting for PL/pgSQL"
 	reasonListens   = "it may notify, and the session listens"
-	reasonOddValue  = "it is one of several rows, and has a value that no batch can carry"
 	reasonResting   = "most of its rows have lately failed, waited or been slow in their batches"
 	reasonUnstudied = "its form has not been studied yet"
 )
@@ -340,7 +339,7 @@ func (c *Client) takeBack() {
 func (c *Client) pass(reason string) {
 	c.engine.passed.add(c.scopes.plain.Value(), c.template.form.table, c.template.form.verb, reason)
 	c.result.reset(Pass)
-	c.result.forNow = reason == reasonUnstudied || reason == reasonResting || reason == reasonOddValue
+	c.result.forNow = reason == reasonUnstudied || reason == reasonResting
 }
 
 // CouldHaveMerged reports whether the last statement, which is left to its session, might as well have been merged.

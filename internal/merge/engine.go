@@ -72,7 +72,6 @@ type Engine struct {
 	searches    searches
 	waits       waits
 	lookout     flush.Lookout
-	applying    atomic.Int32 // flushes under remote_apply
 	passedDraws [1021]instant
 	load        load
 	work        batch.WorkMeter

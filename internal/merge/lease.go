@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
@@ -46,28 +45,8 @@ type lease interface {
 // pooled is the real server.
 type pooled struct{ *Engine }
 
-// lease keeps a quarter of the backends for flushes that do not wait for a standby's replay.
 func (p pooled) lease(ctx context.Context, s scope) (lease, error) {
-	if level, _ := s.settings.Get("synchronous_commit"); !strings.EqualFold(level, "remote_apply") {
-		return p.acquire(ctx, s)
-	}
-	for int(p.applying.Add(1)) > max(1, p.limit()*3/4) {
-		if p.applying.Add(-1); ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		time.Sleep(retryPause)
-	}
-	l, err := p.acquire(ctx, s)
-	if l.counted = &p.applying; err != nil {
-		l.uncount()
-	}
-	return l, err
-}
-
-func (l pooledLease) uncount() {
-	if l.counted != nil {
-		l.counted.Add(-1)
-	}
+	return p.acquire(ctx, s)
 }
 
 func (p pooled) limit() int  { return p.pool.Limit(pool.Flush) }
@@ -80,8 +59,7 @@ func (p pooled) noteDelay(d time.Duration) { p.pool.NoteDelay(d) }
 
 type pooledLease struct {
 	*flush.Backend
-	pooled  *pool.Lease
-	counted *atomic.Int32
+	pooled *pool.Lease
 }
 
 func (e *Engine) acquire(ctx context.Context, s scope) (pooledLease, error) {
@@ -107,7 +85,7 @@ func (e *Engine) acquire(ctx context.Context, s scope) (pooledLease, error) {
 	}
 	b := flush.On(pooled.Conn, e.patience)
 	b.Barrier = e.Barrier
-	return pooledLease{Backend: b, pooled: pooled}, nil
+	return pooledLease{b, pooled}, nil
 }
 
 // withBackend runs work that stores nothing on a flush backend. After a panic its error is contain.ErrPanic.
@@ -128,15 +106,11 @@ func (l pooledLease) release() {
 	if l.Rest(); l.Lost() {
 		l.discard()
 	} else {
-		l.uncount()
 		l.pooled.Release()
 	}
 }
 
-func (l pooledLease) discard() {
-	l.uncount()
-	l.pooled.Discard()
-}
+func (l pooledLease) discard() { l.pooled.Discard() }
 
 // isFatal reports whether the database no longer admits a login.
 func isFatal(err error) bool {

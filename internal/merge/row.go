@@ -20,7 +20,7 @@ type row struct {
 	waiter    *waiter // the client's; it never changes
 
 	unit      *unit    // if it is the first of one
-	places    []*place // one for each key with a rounded time, of all its unit
+	places    []*place // under keys with a rounded time
 	scope     unique.Handle[scope]
 	shape     *shape
 	binding   *plan.Binding

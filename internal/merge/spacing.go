@@ -40,13 +40,14 @@ type seriesKey struct {
 }
 
 type series struct {
-	users   int
-	last    *place   // to have come
-	booked  *place   // to start last
-	waiting []*place // to start, in order
-	running []*place // that have started, and have no outcome
-	started time.Duration
-	stored  time.Duration // no stored row has a later time
+	users     int
+	last      *place        // to have come
+	booked    *place        // to start last
+	waiting   []*place      // to start, in order
+	running   []*place      // that have started, and have no outcome
+	nextAlone time.Duration // see staysInSeries
+	started   time.Duration
+	stored    time.Duration // no stored row has a later time
 }
 
 // place is a row's part in its series.
@@ -97,7 +98,10 @@ func (p *place) join() {
 	defer p.lock()()
 	s, apart := p.engine.spacing.use(p.key), time.Hour
 	if s.last != nil {
-		apart = min((p.arrived - s.last.arrived).Abs(), cmp.Or(p.rested, apart))
+		apart = (p.arrived - s.last.arrived).Abs()
+		if p.grain == 0 && p.rested > 0 {
+			apart = min(apart, p.rested)
+		}
 	}
 	if p.keeps = cmp.Or(p.grain, time.Second); p.grain == 0 {
 		p.grain = coarsestGrain(apart, s.last != nil && (s.last.sent == 0 || s.last.sent > p.arrived))
@@ -182,7 +186,8 @@ func (p *place) endAttempt(stored, duplicate bool) (again bool) {
 	return again
 }
 
-// takePlaces puts the row, or each of its unit, in its series. All clients then wait for theirs in one order.
+// takePlaces puts the row in its series, for which all clients wait in one order. A unit has one, which it shares with those for just
+// the same keys. If it were in each row's, one delay would spread to all.
 func (c *Client) takePlaces() {
 	r := &c.row
 	r.anyRow(func(each *row) bool {
@@ -198,13 +203,22 @@ func (c *Client) takePlaces() {
 	})
 	slices.SortFunc(r.places, func(a, b *place) int { return cmp.Compare(a.key.rest, b.key.rest) })
 	r.places = slices.CompactFunc(r.places, func(a, b *place) bool { return a.key == b.key })
+	if r.unit != nil && len(r.places) > 1 {
+		whole := r.places[0]
+		for _, p := range r.places[1:] {
+			if whole.key.rest += p.key.rest; p.grain != whole.grain {
+				whole.grain = 0
+			}
+		}
+		r.places = []*place{whole}
+	}
 	for _, p := range r.places {
 		p.join()
 	}
 	c.lastPlaces = r.places
 }
 
-// restedFor returns the time since a row of the client's was last held, or zero if none was. Its next row is apart from
+// restedFor returns the time since a row of the client's was last held, or zero if none was. Under an unknown grain, its next row is apart from
 // others by no more than that. Otherwise clients that send without a pause would keep for ever a distance that the node has made.
 func (c *Client) restedFor() time.Duration {
 	if c.heldTill == 0 {
@@ -245,12 +259,22 @@ func (r *row) endAttempt() {
 	}
 }
 
-// staysInSeries reports whether a blocked row should wait for its table in the node. Its session could not send it again.
+// staysInSeries reports whether a blocked row must wait before it may go to its session. That cannot send it again, and may
+// start it late, so the rows of a series go there far apart.
 func (r *row) staysInSeries(now time.Duration) bool {
-	return (r.obstacle == tableLock || r.blockedAt == now) && slices.ContainsFunc(r.places, func(p *place) bool {
-		defer p.lock()()
-		return p.lone && p.series.users > 1 && now < r.blockedAt+p.engine.config.ParkTimeout
-	})
+	if len(r.places) == 0 || r.obstacle != tableLock && r.blockedAt != now {
+		return false
+	}
+	defer r.places[0].lock()()
+	if slices.ContainsFunc(r.places, func(p *place) bool { return p.lone && now < p.series.nextAlone }) {
+		return true
+	}
+	for _, p := range r.places {
+		if p.lone {
+			p.series.nextAlone = now + maxQueueing
+		}
+	}
+	return false
 }
 
 // isDuplicate reports whether a key has kept the row out, and running it again would repeat nothing.

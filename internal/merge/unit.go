@@ -91,9 +91,7 @@ func (c *Client) addMember(m *member) bool {
 			first.scope = c.scopes.custom
 		}
 	}
-	if u.Rows = append(u.Rows, &m.row.Row); m.row.suspect && m.row.Guard == 0 { // all of its form may be so, and replays have few backends
-		c.pass(reasonOddValue)
-	} else if m.row.suspect {
+	if u.Rows = append(u.Rows, &m.row.Row); m.row.suspect {
 		v.shape.stats.replayed.Add(1)
 		c.result.reset(Replay)
 	}

@@ -18,8 +18,11 @@ One writer then used 1.00 IDs a row, and four used 1.02 to 1.05.
 
 | Case | Cause | Fix |
 |---|---|---|
-| `wrong-id-falls-behind-a-setval-to-the-end-of-a-cache` | Such a `setval` leaves the last value as it was | It zeroes `log_cnt`, which the flush now reads too. A role without `SELECT` on the sequence sees only calls through its own node |
-| `wrong-cached-sequence-runs-out-although-nobody-else-draws`, `wrong-cache-is-lost-where-its-end-is-unknown` | A draw from any sequence dropped all caches, and so did an end that could not be read | Only a draw from that sequence does. A cache with no known end serves a client that has had it to itself, as it would directly |
+| `wrong-id-falls-behind-a-setval-to-the-end-of-a-cache` | Such a `setval` leaves the last value as it was | It zeroes `log_cnt`, which the flush now reads too. Where that was zero already, or the role lacks `SELECT` on the sequence, only calls through the same node are seen |
+| `wrong-cached-sequence-runs-out-although-nobody-else-draws` | A draw from any sequence dropped all caches | Only a draw from that sequence does |
+
+With `CYCLE`, or no right on the sequence, each flush still loses a cache. Letting such a cache serve a client that had had it to itself mended that, but IDs then fell between clients, which the manual rules out:
+`wrong-ids-of-a-cached-sequence-fall-between-two-nodes`, found by a model testing the change. It was undone.
 
 **Left open.** The cache is still lost when backends alternate: with several nodes, or other busy tables. Keeping it would make a client's IDs fall, which they never do directly.
 A transaction that passes through loses it too, since only `DISCARD SEQUENCES` hides its `currval()` from the backend's next client.

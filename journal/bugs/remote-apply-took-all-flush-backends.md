@@ -1,13 +1,13 @@
-# Flushes under remote_apply took all backends
+# Commits at remote_apply took all flush backends
 
 Case: `hang-remote-apply-clients-take-all-flush-backends-from-the-others`. Found by a model testing merged writes.
 
-**How it showed.** While a standby's replay was paused, an insert at the default level got 53000.
+**How it showed.** While a standby's replay had stopped, an insert at the default level got 53000, since other clients of its role had set `remote_apply`.
 
-**Cause.** Each queue may have three quarters of the flushes' backends, so two that waited for the replay had all.
+**Cause.** All of a login's flushes shared one queue in the pool, and only a queue without a backend may pass the limit on flushes.
 
-**Fix.** All flushes of clients that have set `remote_apply` share those three quarters. A role's or the server's default is not counted.
+**Fix.** Flushes with that setting have a queue of their own. Under a role's or database's limit they have half, [as blocked rows do](blocked-rows-filled-a-roles-limit.md).
 
-**Cost.** A load of only such clients has a quarter fewer flushes at a time.
+**Cost.** Under such a limit, fewer of them run at once. While they fill the limit on flushes, the login's others run one at a time.
 
 **Test.** The case.

@@ -83,7 +83,7 @@ type Backend struct {
 	brief    []*Statement // those that the last program has prepared
 	discards uint64       // how often it has dropped its plans
 	ran      ranCode
-	caches   *caches
+	caches   caches
 	program  program
 }
 
@@ -91,7 +91,7 @@ type Backend struct {
 func On(conn *backend.Conn, patience Patience) *Backend {
 	b, ok := conn.Local.(*Backend)
 	if !ok {
-		b = &Backend{conn: conn, prepared: map[*Statement]*prepared{}, queries: map[string]*Statement{}, caches: newCaches(0)}
+		b = &Backend{conn: conn, prepared: map[*Statement]*prepared{}, queries: map[string]*Statement{}, caches: caches{ends: map[uint32]position{}}}
 		b.program.backend, b.program.seen, conn.Local = b, map[uint64]struct{}{}, b
 	}
 	b.patience, b.limited = patience, false

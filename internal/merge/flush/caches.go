@@ -12,47 +12,27 @@ import (
 
 // A backend takes the values of a sequence with a CACHE several at a time. It may go on with them only while nobody else has
 // drawn or set that sequence, or IDs would fall. Otherwise it drops them, and they are lost.
-// Where it cannot tell, they serve only a client that has had them to itself, as its own backend's would.
 
 // caches is what a backend has cached of sequences.
 type caches struct {
-	since time.Duration    // none is older
-	ends  map[uint32]Draw  // the last value of each, which is not Readable if it is unknown
-	users map[uint32]*stay // of each, or nil if it has had several
+	since time.Duration       // none is older
+	ends  map[uint32]position // the last value of each, which is not Readable if it is unknown
 }
 
-// stay is a run of one client's draws from one backend's caches.
-type stay struct{ at *caches }
-
-// stayAt returns that of a row's client.
-func (r *Row) stayAt(c *caches) *stay {
-	if r.unit != nil {
-		r = r.unit.Rows[0]
-	}
-	if r.stay == nil || r.stay.at != c {
-		r.stay = &stay{c}
-	}
-	return r.stay
+// position is where a sequence stands.
+type position struct {
+	Draw
+	logsAhead bool // setval ends that, even if it leaves the value as it is
 }
 
-func newCaches(since time.Duration) *caches {
-	return &caches{since: since, ends: map[uint32]Draw{}, users: map[uint32]*stay{}}
-}
+const lastValueSQL = "SELECT CASE WHEN pg_catalog.has_sequence_privilege($1, 'USAGE, SELECT'::pg_catalog.text) THEN pg_catalog.pg_sequence_last_value($1::pg_catalog.regclass) END"
 
 var (
-	dropSequences = Statement{SQL: "DISCARD SEQUENCES"}
-	lastValue     = Statement{
-		SQL:    "SELECT CASE WHEN pg_catalog.has_sequence_privilege($1, 'USAGE, SELECT'::pg_catalog.text) THEN pg_catalog.pg_sequence_last_value($1::pg_catalog.regclass) END",
-		Params: []uint32{pgtype.OIDOID}, light: true,
-	}
-	// lastDrawn is also NULL if that value may come from setval, which leaves none logged ahead.
-	lastDrawn = Statement{
-		SQL: lastValue.SQL + ` WHERE CASE WHEN pg_catalog.has_sequence_privilege($1, 'SELECT'::pg_catalog.text)
+	dropSequences   = Statement{SQL: "DISCARD SEQUENCES"}
+	lastValue       = Statement{SQL: lastValueSQL, Params: []uint32{pgtype.OIDOID}, light: true}
+	lastValueAndLog = Statement{Params: lastValue.Params, SQL: lastValueSQL + `, CASE WHEN pg_catalog.has_sequence_privilege($1, 'SELECT'::pg_catalog.text)
   AND pg_catalog.has_schema_privilege((SELECT relnamespace FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) $1), 'USAGE'::pg_catalog.text)
-THEN pg_catalog.texteq(pg_catalog.query_to_xml(pg_catalog.concat('SELECT FROM ', $1::pg_catalog.regclass, ' WHERE log_cnt OPERATOR(pg_catalog.=) 0'), false, true, '')::pg_catalog.text, '')
-ELSE true END`,
-		Params: lastValue.Params,
-	}
+THEN pg_catalog.query_to_xml(pg_catalog.concat('SELECT FROM ', $1::pg_catalog.regclass, ' WHERE log_cnt OPERATOR(pg_catalog.>) 0'), false, true, '')::pg_catalog.text END`}
 )
 
 // cachedDraws yields each draw of some rows from a sequence with a CACHE. Its value means nothing until they have run.
@@ -74,20 +54,20 @@ func cachedDraws(rows []*Row) iter.Seq2[*plan.Sequence, Draw] {
 }
 
 // readLastValues queues the steps that fill its result with the last values of some rows' cached sequences.
-func (p *program) readLastValues(rows ...*Row) (values map[uint32]Draw) {
+func (p *program) readLastValues(rows ...*Row) (values map[uint32]position) {
 	statement := &lastValue
 	if len(rows) > 0 && rows[0].table().facts.RunsQueries {
-		statement = &lastDrawn
+		statement = &lastValueAndLog
 	}
 	for s := range cachedDraws(rows) {
 		if _, asked := values[s.OID]; asked {
 			continue
 		} else if values == nil {
-			values = map[uint32]Draw{}
+			values = map[uint32]position{}
 		}
-		values[s.OID] = Draw{}
+		values[s.OID] = position{}
 		p.query(statement, step{onRow: func(p *program, _ *step) error {
-			values[s.OID] = readDraw(p.values[0])
+			values[s.OID] = position{readDraw(p.values[0]), len(p.values) > 1 && len(p.values[1]) > 0}
 			return nil
 		}}, binary.BigEndian.AppendUint32(nil, s.OID))
 	}
@@ -102,12 +82,10 @@ func (b *Backend) cachesServe(rows ...*Row) (bool, *failure) {
 		}
 	}
 	some := false
-	for i, r := range rows {
-		for s := range cachedDraws(rows[i : i+1]) {
-			end, has := b.caches.ends[s.OID]
-			if some = some || end.Readable; has && !end.Readable && b.caches.users[s.OID] != r.stayAt(b.caches) {
-				return false, nil
-			}
+	for s := range cachedDraws(rows) {
+		end, has := b.caches.ends[s.OID]
+		if some = some || has; has && !end.Readable {
+			return false, nil
 		}
 	}
 	if !some {
@@ -122,7 +100,7 @@ func (b *Backend) cachesServe(rows ...*Row) (bool, *failure) {
 		return false, nil
 	}
 	for oid, last := range values {
-		if end := b.caches.ends[oid]; end.Readable && end != last {
+		if end, has := b.caches.ends[oid]; has && end != last {
 			return false, nil
 		}
 	}
@@ -139,25 +117,21 @@ func (b *Backend) readyCaches(now time.Duration, rows ...*Row) *failure {
 		if failure := p.runHarmless(); failure != nil {
 			return failure
 		}
-		b.caches = newCaches(now)
+		b.caches = caches{since: now, ends: map[uint32]position{}}
 	}
-	for i, r := range rows {
-		for s := range cachedDraws(rows[i : i+1]) { // a known end can stay, since a new cache moves the sequence past it
-			if _, has := b.caches.ends[s.OID]; !has {
-				b.caches.ends[s.OID], b.caches.users[s.OID] = Draw{}, r.stayAt(b.caches)
-			} else if b.caches.users[s.OID] != r.stayAt(b.caches) {
-				b.caches.users[s.OID] = nil
-			}
+	for s := range cachedDraws(rows) { // a known end can stay, since a new cache moves the sequence past it
+		if _, has := b.caches.ends[s.OID]; !has {
+			b.caches.ends[s.OID] = position{}
 		}
 	}
 	return nil
 }
 
 // noteCaches takes the last values that were read behind some rows. One is the end of their cache only if it is near a draw of theirs.
-func (b *Backend) noteCaches(rows []*Row, values map[uint32]Draw) {
+func (b *Backend) noteCaches(rows []*Row, values map[uint32]position) {
 	for s, drawn := range cachedDraws(rows) {
 		last := values[s.OID]
-		if left := (last.Value - drawn.Value) / s.Increment; !last.Readable || drawn.Readable && !s.Cycles && left >= 0 && left < s.Cache {
+		if left := (last.Value - drawn.Value) / s.Increment; drawn.Readable && !s.Cycles && left >= 0 && left < s.Cache {
 			b.caches.ends[s.OID] = last
 		}
 	}

@@ -49,7 +49,6 @@ type Row struct {
 	apart  bool        // in that, it needs a statement of its own
 	exempt plan.Guards // and these cannot judge it
 
-	stay          *stay  // its client's; see caches.go
 	rank          uint64 // its key's prefix
 	claimedInVain bool   // see giveUpClaims
 

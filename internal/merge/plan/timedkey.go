@@ -37,6 +37,9 @@ var (
 	coarseUnit = regexp.MustCompile(`(?i)^'?(minute|hour|day|week|month|quarter|year)s?'?$`)
 	// truncation matches a value that is one call, once the time in it is a word.
 	truncation = regexp.MustCompile(`(?i)^(?:pg_catalog ?\. ?)?date_trunc ?\( ?(?:\$(\d+)|('\w+'))[^()]*\)$`)
+	// inZone matches one that is that word in some zone.
+	inZone     = regexp.MustCompile(`(?i)^(\(? ?t at time zone (\$\d+|'[\w/]+')[\w:. "]*\)?|(pg_catalog ?\. ?)?timezone ?\([^()]*, ?t ?\))$`)
+	timeAsWord = strings.NewReplacer(rowTime, "t", runningClock, "t").Replace
 
 	randomMakers = append([]string{"random", "gen_random_bytes", "uuidv7", "uuid_generate_v1", "uuid_generate_v1mc"}, idMakers...)
 )
@@ -61,18 +64,20 @@ func (b *builder) timedKey(key catalog.Key) (timed TimedKey, ok bool) {
 		c := b.columns[name]
 		asStored := !key.Excludes && (key.Computed == nil || !key.Computed.MayRead(b.Table, c.Column))
 		asGiven := asStored && !c.changed && !b.partitionsGenerate()
-		if asStored && b.isID(c) || asGiven && c.timed && !c.coarse {
+		if asStored && b.isID(c) || asGiven && c.keepsMicroseconds() {
 			return timed, false
 		}
 		if asGiven && c.direct && !key.NullsMeet {
 			timed.voids = append(timed.voids, c.slots...)
 		}
-		if len(key.Columns) == 1 && c.changed && value.IsString(c.base.OID) {
-			timed.Rest = append(timed.Rest, b.consultedSlots(c)...)
+		if len(key.Columns) == 1 && c.changed && !b.temporal(c.base.Type) {
+			if timed.Rest, timed.voids = b.consultedSlots(c), c.slots; timed.Rest == nil {
+				return timed, false
+			}
 		}
 		for _, from := range b.sourcesOf(c) {
 			timed.Rest = append(timed.Rest, from.slots...)
-			switch cut := truncation.FindStringSubmatch(strings.NewReplacer(rowTime, "t", runningClock, "t").Replace(from.sql)); {
+			switch cut := truncation.FindStringSubmatch(timeAsWord(from.sql)); {
 			case !b.mayHoldTime(from), c.base.OID == pgtype.DateOID:
 			case cut != nil && !from.changed && cut[1] != "":
 				param, _ := strconv.Atoi(cut[1]) // it is all digits
@@ -92,6 +97,11 @@ func (b *builder) timedKey(key catalog.Key) (timed TimedKey, ok bool) {
 		timed.Grain = max(slices.Max(grains), time.Millisecond)
 	}
 	return timed, true
+}
+
+func (c *column) keepsMicroseconds() bool {
+	whole := c.base.OID == pgtype.TimestampOID && (c.base.modifier < 0 || c.base.modifier == microseconds)
+	return c.timed && (!c.coarse || whole && inZone.MatchString(timeAsWord(c.sql)))
 }
 
 // sourcesOf returns the columns that c's value is made of.
@@ -127,9 +137,9 @@ func (b *builder) mayHoldTime(c *column) bool {
 
 // isID reports whether a column has a drawn or random part. Holding such rows back would only slow them.
 func (b *builder) isID(c *column) bool {
-	makesOnlyIt := func(t *catalog.Trigger) bool {
+	makesIt := func(t *catalog.Trigger) bool {
 		work := b.functionOf(t).Work
-		return t.Before && callsAny(work, randomMakers) && slices.Equal(work.Assigned, []string{c.Name})
+		return t.Before && callsAny(work, randomMakers) && c.changed
 	}
 	switch {
 	case len(c.draws) > 0:
@@ -137,5 +147,5 @@ func (b *builder) isID(c *column) bool {
 	case b.temporal(c.base.Type):
 		return false
 	}
-	return b.leadsTo(randomMakers, c.asked) || slices.ContainsFunc(b.triggers(), makesOnlyIt)
+	return b.leadsTo(randomMakers, c.asked) || slices.ContainsFunc(b.triggers(), makesIt)
 }

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 func TestGrainOfATimedKey(t *testing.T) {
@@ -36,6 +39,19 @@ func TestUnitFromALiftedLiteral(t *testing.T) {
 	for word, want := range map[string]bool{"second": true, "s": true, "ms": true, "hour": false, "Days": false} {
 		if got := key.Binds([]value.Cell{{Bytes: []byte(word)}}); got != want {
 			t.Errorf("%s: got %v", word, got)
+		}
+	}
+}
+
+func TestTimeInAZoneKeepsItsMicroseconds(t *testing.T) {
+	for sql, want := range map[string]bool{
+		"(now() AT TIME ZONE 'utc'::text)": true, "timezone('utc'::text, now())": true,
+		"((now() AT TIME ZONE 'utc'::text))::timestamp(0) without time zone": false,
+	} {
+		sql, _ = sqltext.Qualify(sql)
+		c := column{timed: true, coarse: true, base: baseType{Type: &catalog.Type{OID: pgtype.TimestampOID}, modifier: -1}}
+		if c.sql, _ = sqltext.ReplaceClock(sql, rowTime); c.keepsMicroseconds() != want {
+			t.Errorf("%s: want %v", c.sql, want)
 		}
 	}
 }

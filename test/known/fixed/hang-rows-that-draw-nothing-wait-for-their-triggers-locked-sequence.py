@@ -2,13 +2,7 @@
 wait for it, as they should. A small order touches neither alerts nor its sequence, and its form has long had a plan.
 Directly it is stored at once. Through the node it waits as long as the migration lasts, and here fails at its statement_timeout.
 
-Breaks P75 (a row that waits for a lock holds up no row that does not need it), P76 (a locked table stops no other table's rows), P5 and P39.
-Cause: merge/flush/sequences.go ampleStatement calls pg_sequence_last_value, which locks, for each integer sequence that a function MAY draw from.
-flush/diagnose.go takes that wait for TableLocked, so every row of the table is blocked, at each retry too. It then needs a Waiter backend
-in the lane of orders, which the large orders fill.
-
 Control: the migration widens another column, so it locks the table as before, but not the sequence.
-/opt/before and /opt/f9b920d show it too. Seen on PostgreSQL 15, 18 and 19.
 """
 
 from rig import CONTROL, Query, main, same, until

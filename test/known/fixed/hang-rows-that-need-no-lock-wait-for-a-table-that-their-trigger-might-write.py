@@ -2,13 +2,7 @@
 A small order, which never touches alerts, comes in a form that the node has no plan for (a new statement, or any after a restart or DDL).
 Directly it is stored at once. Through the node it waits as long as the migration lasts, and here fails at its statement_timeout.
 
-Breaks P75 (a row that waits for a lock holds up no row that does not need it), P76 (a locked table stops no other table's rows), P5 and P39.
-Cause: merge/catalog/body.go readReached reads each table that a trigger may reach, and table.sql's pg_get_expr waits for its lock.
-merge/studies.go await then returns stopBlocked for every row of the form. So the row asks for a Waiter backend in the lane of orders,
-which the large orders fill. Its retries only study again, so it is never tried on the server.
-
 Control: the small order's form was used once before the lock, so it has a plan.
-/opt/before and /opt/f9b920d show it too. Seen on PostgreSQL 15, 18 and 19.
 """
 
 from rig import CONTROL, Query, main, same, until

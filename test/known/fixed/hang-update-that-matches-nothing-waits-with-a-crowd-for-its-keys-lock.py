@@ -2,12 +2,7 @@
 as in WHERE id = 1 AND version = 3. Those match nothing and need no lock: directly each gets UPDATE 0 at once.
 Through the node most wait for as long as the lock is held.
 
-Breaks P75 (a row that waits for a lock holds up no row that does not need it), P14 and P118.
-Cause: merge/blocked.go setAsideAlike takes every update or delete with a blocked row's key for blocked too, whatever the rest of its WHERE.
-Among retries it hands them back untried (f.block). Their retries are then due together, so the same happens each time.
-
 Control: the optimistic updates are for another row.
-/opt/before and /opt/f9b920d show it too. Seen on PostgreSQL 15, 18 and 19.
 """
 
 import time

@@ -3,12 +3,7 @@ A flush under the old plan runs that trigger, fails its check and rolls back, bu
 The row is then run again on its client's own backend, and waits for that lock for as long as the flush backend lives. So does every later row of the account.
 Directly the client takes its own lock, and all its inserts succeed.
 
-Breaks P40 (no client meets another's locks), P31, P133 and P14: the rolled-back batch leaves state that belongs to no client.
-Cause: merge/flush/code.go. ready lists a table in ran.unchecked only if its OLD plan runs code, so vouchForCode closes the backend
-after a function was replaced, but not after a table without code has got a trigger, default or check.
-
 Control: the table already has a harmless trigger.
-/opt/before and /opt/f9b920d show it too. Seen on PostgreSQL 15, 18 and 19.
 """
 
 import threading

@@ -1,11 +1,7 @@
 """The server has log_parameter_max_length_on_error set. A trigger's notice for a merged insert then has another CONTEXT than directly:
 it lists the parameters of the node's own statement, even for a simple query that had none. The harm is small.
 
-Breaks P128 and P14 (each client gets the notices that it would get alone). differences.md does not list it.
-Cause: merge/flush/program.go notice relays the notice of the rewritten statement as it is, and merge/scope.go leaves that setting on for flushes.
-
 Control: the setting is 0, its default.
-/opt/before and /opt/f9b920d show it too. Seen on PostgreSQL 15, 18 and 19.
 """
 
 from rig import CONTROL, main, same

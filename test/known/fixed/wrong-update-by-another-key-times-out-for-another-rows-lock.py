@@ -2,12 +2,7 @@
 Other clients update the row with user_id 5, which is another row, and free. Directly each gets UPDATE 1 at once.
 Through the node many wait for as long as the other row's lock is held, and here fail at their statement_timeout (55P03 was seen under lock_timeout).
 
-Breaks P75 (a row that waits for a lock holds up no row that does not need it), P5, P7 and P39.
-Cause: merge/flush/row.go Prepare salts a key's hash with its place in Plan.Keys, which is 0 for every update, delete and upsert whatever
-index it uses. So id = 5 and user_id = 5 have one lockKey, and merge/blocked.go setAsideAlike hands the free rows back untried at each retry.
-
 Control: the free row's user_id is 6.
-/opt/before and /opt/f9b920d show it too. Seen on PostgreSQL 15, 18 and 19.
 """
 
 from rig import CONTROL, Query, main, same, until
