@@ -17,7 +17,7 @@ var loneInserts = []struct{ before, messages string }{
 	{"", "P - INSERT INTO keyless VALUES ('a'), ('b') LIMIT ALL | B | E | S"},
 	{"", "Q WITH w AS (SELECT 'a') INSERT INTO keyless TABLE w"},
 	{"", "P - WITH w AS (INSERT INTO keyless VALUES ('a') RETURNING v) TABLE w | B | Dp | E | S"},
-	{"", "P - INSERT INTO keyless VALUES ('a') | B | H | E | S"},
+	{"", "P - INSERT INTO keyless VALUES ('a'), ('b') LIMIT ALL | B | H | E | S"},
 	{"", "P - INSERT INTO keyless VALUES ('a'), ('b') LIMIT ALL RETURNING v | B | E - 1 | E | S"},
 	{"PREPARE p AS INSERT INTO keyless VALUES ('a')", "Q EXECUTE p"},
 	{"SELECT pg_advisory_lock_shared(1)", "Q INSERT INTO keyless VALUES ('a')"},
