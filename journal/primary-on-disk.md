@@ -32,7 +32,7 @@ A model testing restarts found these. Each case is in test/known/fixed.
 
 That last fix [lost rows](bugs/failover-with-one-host-was-not-noted.md), since a drill's node and one that follows a failover start alike. Only what happens afterwards differs: after a drill, a node still works on the primary.
 So each node now notes each primary, in its own cluster's list alone, with a number that orders all lists. A node whose primary still answers notes that. This outweighs another node's start elsewhere, or its move to an unlisted host (`hang-restarted-node-refuses-its-primary-after-another-node-moved-to-a-fork`).
-It leaves the order alone, or two nodes would keep overwriting each other.
+It leaves the order alone, since putting its own entry last led restarted nodes back to an old primary (`loss-rolling-restart-leads-a-node-back-to-the-older-timeline`).
 That replaces the exception for lone hosts and the writing to other clusters' lists.
 
 Keying the list by the node's `listen` address was rejected on paper: pods share that, and a replacement may have another.

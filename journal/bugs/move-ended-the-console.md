@@ -6,7 +6,7 @@ Case: `wrong-move-to-another-cluster-ends-the-console-at-resume`. Found by a mod
 
 **Cause.** A console has only SCRAM keys, which do not fit the same password under another salt.
 
-**Fix.** The cluster that the node has left in the present pause still vouches for a console that it had accepted in the last 15 minutes.
+**Fix.** The cluster that the node has left in the present pause still vouches for a console that it had accepted in that pause. At first 15 minutes were enough, and a model testing that found `leak-revoked-console-works-again-after-a-move`.
 
 **Cost.** Until `RESUME`, the new cluster cannot end such a console. `admin-users` and the host rules still can.
 

@@ -24,7 +24,9 @@ func (a *attempt) authenticate(ctx context.Context, login backend.Login, console
 		remembered = a.realm.console.recall(login.User)
 	}
 	if remembered != nil && a.realm.db.Down() {
-		return a.examine(ctx, remembered, login, allowed)
+		found, err := a.examine(ctx, remembered, login, allowed)
+		found.at = remembered.at
+		return found, err
 	}
 	if console && a.realm.candidate != nil && login.User == a.realm.db.Own().User {
 		if db, waits := a.realm.candidate(); waits { // that server has accepted the node's own login, and no other role of it is trusted yet

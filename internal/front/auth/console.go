@@ -100,10 +100,10 @@ func (r *realm) revoked(ctx context.Context, user string, f *findings) bool {
 	return revoked
 }
 
-// outlivesMove reports whether the cluster that the node has left in the present pause had lately admitted a console.
+// outlivesMove reports whether the cluster that the node has left in the present pause had admitted a console in that pause.
 // The new one cannot judge its keys, even for the same password, and somebody has to RESUME.
 func (r *realm) outlivesMove(f *findings) bool {
-	return f.system != "" && f.system == r.db.PausedOn() && f.system != r.db.System() && time.Since(f.at) < consoleGrace
+	return f.system != "" && f.system == r.db.PausedOn() && f.system != r.db.System() && f.at.After(r.db.PausedSince())
 }
 
 // dismisses is revoked for an open console, which owns f.

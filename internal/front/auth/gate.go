@@ -40,6 +40,7 @@ type Database interface {
 	LoginCache() time.Duration
 	System() string
 	PausedOn() string
+	PausedSince() time.Time
 	Stamp(ctx context.Context, database, user string) (logins.Stamp, error)
 	Verify(context.Context, backend.Login, logins.Stamp) (logins.Admission, error)
 	QueryOwn(ctx context.Context, sql string, args ...string) ([][]string, error)

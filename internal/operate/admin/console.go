@@ -156,6 +156,9 @@ func (c *console) run(ctx context.Context, cmd invocation) error {
 		c.admin.log.Info("console command", "user", c.user, "command", cmd.name, "table", cmd.table, "upstream", cmd.upstream, "pid", cmd.pid)
 	}
 	result, err := c.spread(ctx, cmd)
+	if cmd.name == "PAUSE" {
+		c.revoked(ctx) // so that the cluster which the node may leave vouches for this console
+	}
 	switch c.out = append(c.out, result.Notices...); {
 	case err != nil:
 		return err

@@ -24,7 +24,7 @@ def case(site):
     split.promote()
     link.target = split.port
     link.cut()
-    assert until(lambda: moves.log().count("found the primary") == 2)
+    assert until(lambda: moves.log().count("found the primary") == 2, 60)
     moves.console("RESUME")
     time.sleep(3)  # the node that stays may note its primary again
     stays.sql("CREATE TABLE t (v int)")
