@@ -38,7 +38,7 @@ func (s *session) noteFrozen(st *prepared.Statement) {
 	}
 }
 
-// keepFrozen pins an idle backend for frozen statements. For a day, pins must be plenty: drivers keep statements for good,
+// keepFrozen pins an idle backend for frozen statements. Unless one took its pin ahead, pins must be plenty: drivers keep statements for good,
 // and others cannot do without a pin. If not, it is read again, as the server does after ANALYZE.
 func (s *session) keepFrozen() error {
 	if s.holds&carry.Frozen == 0 && !s.link.reach.Kinds.Has(plain.Statements) {
@@ -54,7 +54,7 @@ func (s *session) keepFrozen() error {
 				return errBackendLost
 			}
 		}
-		if st.Freeze == prepared.Day && !had && (s.lease.Count(atOnce()) != nil || !s.m.pool.FewPins(s.client.Login, pool.ConnectionLimits{})) {
+		if st.Freeze == prepared.Found && !had && (s.lease.Count(atOnce()) != nil || !s.m.pool.FewPins(s.client.Login, pool.ConnectionLimits{})) {
 			st.Freeze = prepared.NoTime
 		}
 		if st.Frozen() {
@@ -65,23 +65,14 @@ func (s *session) keepFrozen() error {
 	return nil
 }
 
-const (
-	codeBadTime  = "22007"
-	codeBadValue = "22P02" // as for an enum
-)
+const codeBadValue = "22P02" // as for an enum, and not for a time
 
-// tryClock finds out which clock words the server reads as times. Only in their place does it refuse another word as a bad time.
-func (s *session) tryClock(st *prepared.Statement) (freeze prepared.Freeze) {
+// tryClock finds out whether the server reads a clock word as a time. Only then does it refuse another word in its place.
+func (s *session) tryClock(st *prepared.Statement) prepared.Freeze {
 	if s.declaresNow(st) {
-		return prepared.Moment
-	}
-	all := classify.ClockLiterals(st.SQL, s.dialect)
-	nows := slices.DeleteFunc(slices.Clone(all), func(l classify.ClockLiteral) bool { return !l.Now })
-	err := s.parseWithout(st, nows)
-	if wire.HasCode(err, codeBadTime) {
-		return prepared.Moment
-	} else if err != nil || len(nows) < len(all) && s.parseWithout(st, all) != nil { // or it cannot tell, as while a table is locked
-		return prepared.Day
+		return prepared.Declared
+	} else if s.parseWithout(st, classify.ClockLiterals(st.SQL, s.dialect)) != nil { // or it cannot tell, as while a table is locked
+		return prepared.Found
 	}
 	return prepared.NoTime
 }

@@ -7,12 +7,15 @@ Case: `wrong-prepared-statement-reads-an-untyped-now-anew`. Found by a model com
 **Cause.** Only a text that gave the word a type pinned its backend. The node could not tell any other from plain text or an enum's label.
 
 **Fix.** The server tells. Once the transaction has ended, the statement is parsed with another word in that place. Only the input of a date or time then fails with 22007,
-also inside an array, a range or a domain. Such a `'now'` pins, and a `'today'` takes a spare pin. So does a statement that cannot be tried, as while its table is locked.
+also inside an array, a range or a domain. Such a statement takes a spare pin. So does one that cannot be tried, as while its table is locked.
 
 **Cost.** A named statement with a clock word in any string costs a Parse or two and a reset, and an error in the server's log if that is a time or a label.
-Clients that keep such a time no longer merge. Past the cap on pins their sessions end with 53300, since the need shows only afterwards.
+Clients that get the pin no longer merge.
 
-**Still open.** `wrong-prepared-today-is-read-anew-while-pins-are-scarce`. [A pin for each](prepared-literals-are-read-again.md) refused idle clients for nothing, and a date that is written into the text would outlive the `ANALYZE` that renews it directly.
+**Undone.** At first such a `'now'` had to have a pin. The need shows only afterwards, so past the cap its session ended. A model testing that lost clients so, and all pins,
+to `WHERE expires > 'now'` (`wrong-clients-that-prepare-an-untyped-now-are-ended-past-the-pin-cap`). That is worse than a later time, which the server gives too after `ANALYZE`.
+
+**Still open.** `wrong-prepared-today-is-read-anew-while-pins-are-scarce`, which therefore holds for an untyped `'now'` as well. [A pin for each](prepared-literals-are-read-again.md) refused idle clients for nothing, and a date that is written into the text would outlive the `ANALYZE` that renews it directly.
 Nor does an unnamed statement pin, so it has the time of its Bind: it lasts until its client's next one, which an idle client never sends.
 
 **Test.** The first script of test/sessions/testdata/reparsed.txt.

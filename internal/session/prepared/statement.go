@@ -62,10 +62,10 @@ type Freeze uint8
 
 // The kinds of Freeze.
 const (
-	NoTime  Freeze = iota
-	Untried        // it has a clock word, which may be plain text
-	Day            // as for 'today', which reads the same until midnight
-	Moment         // 'now'
+	NoTime   Freeze = iota
+	Untried         // it has a clock word, which may be plain text
+	Found           // a day such as 'today', or a 'now' without a type
+	Declared        // a 'now' with one, which is known before its Parse
 )
 
 // Frozen reports whether the statement must not be parsed again.

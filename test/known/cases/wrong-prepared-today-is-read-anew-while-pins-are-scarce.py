@@ -1,6 +1,6 @@
 """While pins are scarce, a prepared 'today' gives the new day after midnight. Directly it keeps the day of its Parse.
 
-Control: pins are plenty.
+An untyped 'now' is then read anew too. Control: pins are plenty.
 """
 
 from rig import CONTROL, main, same, until
