@@ -24,6 +24,7 @@ type waiter struct {
 	stopped   atomic.Bool
 
 	began, deadline time.Duration
+	arrived         time.Duration // began, but for restarts
 }
 
 // bell wakes a client, which then looks for the reason. It may find none.
@@ -60,6 +61,7 @@ func (c *Client) Stop() { c.waiter.stopped.Store(true) }
 // begin starts a statement that may wait for limit.
 func (w *waiter) begin(now, limit time.Duration) {
 	w.restart(now, limit)
+	w.arrived = now
 	w.cancelled.Store(false) // one that came between statements means nothing
 	if w.stopped.Load() {
 		w.cancel()
@@ -152,7 +154,7 @@ func (w *waiter) interrupted() (stop *Result) {
 		return stopOverdue
 	case w.engine.ctx.Err() != nil:
 		return stopClosing
-	case w.engine.now()-w.began >= unattended && w.bell.session.Gone():
+	case w.engine.now()-w.arrived >= unattended && w.bell.session.Gone():
 		return stopGone
 	}
 	return nil

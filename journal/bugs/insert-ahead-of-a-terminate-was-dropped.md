@@ -12,4 +12,6 @@ Case: `loss-insert-ahead-of-a-terminate-is-dropped`. Found by a model testing dr
 
 **Left.** A longer wait still ends with its client, as the manual says. Otherwise clients that time out and connect again would fill a stalled node.
 
-**Test.** The case.
+At first each retry of a blocked row began that second again, so rows were stored long after their clients had left. A model testing the change found that.
+
+**Test.** The case, and `TestRetriesDoNotHideThatAClientHasLeft`.
