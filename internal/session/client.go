@@ -137,7 +137,7 @@ func (s *session) watchBackend() error {
 	}
 	switch spoke := stop(); {
 	case spoke:
-		return s.receive()
+		return s.outliveShown(s.receive())
 	case len(s.in.Buffered()) > 0 || s.skipping:
 	case s.awaitsDraws():
 		return s.retryDraws()

@@ -52,7 +52,7 @@ func (s *session) forward(typ byte, body []byte) error {
 		if e := s.passGate(typ, body); e != nil {
 			return s.turnAwayMessage(e, typ, body)
 		}
-		if lost := s.hearBackend(); lost != nil {
+		if lost := s.outliveShown(s.hearBackend()); lost != nil {
 			s.emptyBlock = empty
 			if outlived, err := s.outliveEmptyBlock(); !outlived {
 				return cmp.Or(err, lost)

@@ -112,7 +112,7 @@ func (s *session) reportLoss() error {
 	if !fromServer {
 		cause = wire.Fatalf("08006", "the session's backend went away")
 	}
-	fate, intact := l.fate(), s.holds == 0 && s.tx == wire.TxIdle
+	fate, intact := l.fate(), !s.hasPinnedState() && s.tx == wire.TxIdle
 	switch {
 	case fate != uncertain && l.stop == unstopped && s.killed.Load() && (intact || l.conn.Generation == s.m.pool.Generation()): // a failover has come first
 		s.out = beforeSuccess(s.out)
@@ -130,7 +130,7 @@ func (s *session) reportLoss() error {
 		s.m.metrics.ended.backendLost.Inc()
 	}
 	if fate != uncertain && l.stop != unstopped { // the client has its error
-		if s.holds == 0 && s.listener == nil && !isStatementsOwn(cause) { // which says nothing of the loss, so its next request must
+		if !s.hasPinnedState() && s.listener == nil && !isStatementsOwn(cause) { // which says nothing of the loss, so its next request must
 			s.doom, s.habit, s.tx = cause, outOfHabit, statusAfterLoss(l.stop.failsBlock())
 			return s.surviveLoss(nil)
 		}

@@ -1,6 +1,10 @@
 package session
 
 import (
+	"context"
+	"fmt"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
@@ -13,6 +17,7 @@ import (
 func (s *session) noteShownPID(summary *classify.Summary) {
 	if summary.ShowsPID {
 		s.shownPID, s.link.shown = s.link.conn.PID, true
+		s.published.shown.Store(s.shownPID)
 	}
 }
 
@@ -38,4 +43,39 @@ func (s *session) yieldShown() error {
 	s.lease.Save()
 	s.holds = 0
 	return s.giveBack()
+}
+
+func (s *session) hasPinnedState() bool { return s.holds&^carry.Shown != 0 }
+
+// outliveShown takes the outcome of a read from a backend that rests. The loss of such a one costs its client nothing.
+func (s *session) outliveShown(err error) error {
+	if err == nil || s.link.broken == nil || !s.onlyShown() || wire.HasCode(s.link.broken, codeIdle) {
+		return err
+	}
+	s.discard()
+	return nil
+}
+
+// shownTo returns the login's ID of the one client that has learnt a backend's, if the server cannot signal it by that. Otherwise it returns pid.
+func (s *session) shownTo(pid uint32) uint32 {
+	var told []*session
+	s.m.mu.Lock()
+	for _, other := range s.m.sessions {
+		if pid != 0 && other.published.shown.Load() == pid {
+			told = append(told, other)
+		}
+	}
+	s.m.mu.Unlock()
+	if len(told) != 1 {
+		return pid
+	}
+	if pin := told[0].published.pin.Load(); pin != nil && pin.reason == carry.Shown.String() && told[0].published.backend.Load() == pid {
+		return told[0].pid
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, asideTimeout)
+	defer cancel()
+	if rows, err := s.m.pool.QueryOwn(ctx, fmt.Sprintf("SELECT pid FROM pg_catalog.pg_stat_get_activity(%d)", pid)); err != nil || len(rows) > 0 {
+		return pid
+	}
+	return told[0].pid
 }

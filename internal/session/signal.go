@@ -41,7 +41,7 @@ func (s *session) signalling(st *prepared.Statement, b *wire.Bind) (*prepared.St
 	if pid == 0 && b != nil && len(b.Params) == 1 && !slices.ContainsFunc(st.Params(), isNoInteger) {
 		pid, condition = pidOf(b), "$1::pg_catalog.int4 IS NOT NULL"
 	}
-	if !cancel.IsClientPID(pid) {
+	if pid = s.shownTo(pid); !cancel.IsClientPID(pid) {
 		return nil, nil
 	}
 	target, e := s.m.clientOf(s.ctx, pid)

@@ -312,13 +312,13 @@ func (s *session) closeStandIns() {
 }
 
 // lendName makes sure that the backend has a statement's name, where only the name matters. An empty text parses in any
-// transaction and takes no snapshot. It has a parameter too many, so that a function which executes it fails.
+// transaction and takes no snapshot. It has another number of parameters, so that a function which executes it fails.
 func (s *session) lendName(name []byte, st *prepared.Statement) {
 	if s.statements.Copy(st) == prepared.Absent {
 		const internalOID = 2281 // no value has that type
 		st.Kept = 0
 		s.link.close(wire.KindStatement, name, op{hidden: true})
-		s.link.parseAs(name, nil, slices.Repeat([]uint32{internalOID}, len(st.Params())+1), op{hidden: true, copies: st})
+		s.link.parseAs(name, nil, slices.Repeat([]uint32{internalOID}, 1+len(st.Params())%2), op{hidden: true, copies: st})
 		s.setCopy(name, st, prepared.StandIn)
 	}
 }

@@ -16,7 +16,10 @@ Case: `wrong-cancel-by-backend-pid-hits-another-client`. Found by a model checki
 Now a client that has learnt the ID keeps its backend under a spare pin. It looks ten times a second whether the pool is full or paused, or anybody has waited for a second, and then closes the backend.
 So pins cannot run out. Every call in a query counts, in an expression or `RETURNING` too, unless it is only compared or stored.
 
-It costs such a client its merging, and its session ends with its backend, as a direct one does. That concerns at most a quarter of the pins.
+It costs such a client its merging. That concerns at most a quarter of the pins.
+
+A model testing that found two faults. A restart ended those clients (`wrong-restart-ends-idle-clients-that-once-asked-for-their-pid`), so now they outlive the backend.
+And once it was given up, its ID cancelled nothing (`wrong-cancel-by-a-lone-backend-pid-does-nothing-after-one-busy-moment`). The node now takes it for the login's, unless the server has a process of that ID again.
 
 **Still open.** A node cannot keep a process for each of more clients than it has backends, so on a busy one the first fix is all there is: `wrong-backend-pid-names-no-process-on-a-busy-node`.
 An ID from stored code or `pg_stat_activity` is not followed: `wrong-cancel-by-a-computed-backend-pid-hits-another-client`. The proof could mark code that calls the function, but audit triggers do, and each of their transactions would pay the cost above (judged on paper).

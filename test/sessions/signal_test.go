@@ -123,7 +123,7 @@ func TestAnotherCursorUnderTheCallsPortalSignalsNobody(t *testing.T) {
 
 func TestLearnedProcessIDNamesItsClientAlone(t *testing.T) {
 	eachLoneNode(t, func(t *testing.T, s *stage, _ *harness.Postgres) {
-		other, watchdog := s.proxied.Dial(t), s.behind.Dial(t)
+		other, watchdog := s.proxied.Dial(t), s.proxied.Dial(t)
 		watchdog.MustQuery(t, "CREATE TABLE asked (n int)")
 		for _, ask := range []harness.Step{
 			harness.Query("SELECT pg_backend_pid()"), harness.Extended("SELECT pg_catalog.pg_backend_pid()"), harness.Query("SELECT pg_backend_pid() AS pid"),
@@ -134,7 +134,7 @@ func TestLearnedProcessIDNamesItsClientAlone(t *testing.T) {
 			pid := watched.Do(ask).Rows()[0]
 			other.MustQuery(t, "BEGIN; SELECT 2")
 			expectValues(t, watched, "SELECT pg_backend_pid()", pid)
-			expectValues(t, watchdog, "SELECT pg_terminate_backend("+pid+", 60000)", "t")
+			expectValues(t, watchdog, "SELECT pg_terminate_backend("+pid+")", "t")
 			other.MustQuery(t, "COMMIT")
 			if rows := watched.Query("SELECT 2").Rows(); len(rows) > 0 {
 				t.Errorf("a terminated client got %v", rows)
