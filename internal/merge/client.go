@@ -222,7 +222,7 @@ func (c *Client) fill(row *row, under *template, v *verdict) bool {
 		row.CachedSince = max(c.firstUse(v.shape, row.arrived), c.drewAt)
 		for _, s := range v.plan.Sequences {
 			if s.Cache > 1 {
-				row.CachedSince = max(row.CachedSince, c.engine.passedDraw(s.OID).load())
+				row.CachedSince = max(row.CachedSince, c.passedDraw(s.OID).load())
 			}
 		}
 	}
@@ -268,12 +268,26 @@ func (c *Client) DiscardSequences() { c.drewAt = c.engine.now() }
 // Drew keeps those of some sequences from serving anyone. The client may have set one to the very end of a cache, which need not show.
 func (c *Client) Drew(sequences []uint32) {
 	for _, oid := range sequences {
-		c.engine.passedDraw(oid).store(c.engine.now())
+		if at, cached := c.engine.passedDraws.Load(c.sequence(oid)); cached {
+			at.(*instant).store(c.engine.now())
+		}
 	}
 }
 
-// passedDraw is when a statement that passed through has last used a sequence, or one that shares its place.
-func (e *Engine) passedDraw(oid uint32) *instant { return &e.passedDraws[int(oid)%len(e.passedDraws)] }
+type sequenceKey struct {
+	database string
+	oid      uint32
+}
+
+func (c *Client) sequence(oid uint32) sequenceKey {
+	return sequenceKey{c.scopes.plain.Value().login.Database, oid}
+}
+
+// passedDraw is when a statement that passed through has last used a sequence that flushes cache.
+func (c *Client) passedDraw(oid uint32) *instant {
+	at, _ := c.engine.passedDraws.LoadOrStore(c.sequence(oid), new(instant))
+	return at.(*instant)
+}
 
 func (c *Client) park(v *verdict) {
 	row := &c.row

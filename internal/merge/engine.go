@@ -72,7 +72,7 @@ type Engine struct {
 	searches    searches
 	waits       waits
 	lookout     flush.Lookout
-	passedDraws [1021]instant
+	passedDraws sync.Map // of *instant, by sequenceKey
 	load        load
 	work        batch.WorkMeter
 	stats       statsLog

@@ -19,7 +19,7 @@ One writer then used 1.00 IDs a row, and four used 1.02 to 1.05.
 | Case | Cause | Fix |
 |---|---|---|
 | `wrong-id-falls-behind-a-setval-to-the-end-of-a-cache` | Such a `setval` leaves the last value as it was | It zeroes `log_cnt`, which the flush now reads too. Where that was zero already, or the role lacks `SELECT` on the sequence, only calls through the same node are seen |
-| `wrong-cached-sequence-runs-out-although-nobody-else-draws` | A draw from any sequence dropped all caches | Only a draw from that sequence does |
+| `wrong-cached-sequence-runs-out-although-nobody-else-draws` | A draw from any sequence dropped all caches | Only a draw from that sequence does. At first some sequences shared a record: `wrong-cached-sequence-runs-out-for-draws-from-an-unrelated-one` |
 
 With `CYCLE`, or no right on the sequence, each flush still loses a cache. Letting such a cache serve a client that had had it to itself mended that, but IDs then fell between clients, which the manual rules out:
 `wrong-ids-of-a-cached-sequence-fall-between-two-nodes`, found by a model testing the change. It was undone.

@@ -159,10 +159,9 @@ func (p *program) handle(typ byte, body []byte) (err error) {
 		p.notice(s, body)
 		return nil
 	case wire.MsgReadyForQuery:
-		if len(body) != 1 {
-			return errMismatch
+		if p.status = 0; len(body) > 0 {
+			p.status = body[0]
 		}
-		p.status = body[0]
 		return p.end(s)
 	case wire.MsgParseComplete, wire.MsgBindComplete, wire.MsgDataRow, wire.MsgCommandComplete:
 	default:
