@@ -6,7 +6,7 @@ Case: `hang-remote-apply-clients-take-all-flush-backends-from-the-others`. Found
 
 **Cause.** All of a login's flushes shared one queue in the pool, and only a queue without a backend may pass the limit on flushes.
 
-**Fix.** Flushes with that setting have a queue of their own. Under a role's or database's limit they have half, [as blocked rows do](blocked-rows-filled-a-roles-limit.md).
+**Fix.** Flushes with that setting have a queue of their own. Under a role's or database's limit they leave one place, [as blocked rows do](blocked-rows-filled-a-roles-limit.md).
 
 **Cost.** Under such a limit, fewer of them run at once. While they fill the limit on flushes, the login's others run one at a time.
 

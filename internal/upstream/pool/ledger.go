@@ -73,18 +73,15 @@ func (l *ledger) admits(q *queue, now time.Time) bool {
 	return l.budget.admits(q.class, another) || q.leases == 0 && l.budget.admits(q.class, l.needOf(q))
 }
 
-// waitersFillLimit reports whether leases that wait have half of what pins leave under a limit on q's role or database.
-// As in the budget, a queue leaves a quarter of that to others.
+// waitersFillLimit reports whether leases that wait have all but one of the places that pins leave under a limit on q's role or database.
+// They get so many since only a backend gives a row its exact timeouts.
 func (l *ledger) waitersFillLimit(q *queue) bool {
 	fills := func(of Plea, limits ...int) bool {
 		return slices.ContainsFunc(limits, func(limit int) bool {
 			if limit <= 0 {
 				return false
 			}
-			most := (limit - l.count(func(s *slot) bool { return of.counts(s) && s.pinned })) / 2
-			if q.leases > 0 {
-				most = most * 3 / 4
-			}
+			most := limit - 1 - l.count(func(s *slot) bool { return of.counts(s) && s.pinned })
 			return l.count(func(s *slot) bool {
 				return of.counts(s) && s.charged && !s.pinned && s.queue.waits() && s.queue.class == q.class
 			}) >= max(1, most)
