@@ -64,8 +64,10 @@ type pooledLease struct {
 
 func (e *Engine) acquire(ctx context.Context, s scope) (pooledLease, error) {
 	var lane pool.Table
-	if level, _ := s.settings.Get("synchronous_commit"); strings.EqualFold(level, backend.RemoteApply) {
+	if level, set := s.settings.Get("synchronous_commit"); strings.EqualFold(level, backend.RemoteApply) {
 		lane = pool.Applies
+	} else if set {
+		lane = pool.Lowers
 	}
 	pooled, err := e.pool.AcquireFor(ctx, pool.Flush, lane, s.login, s.settings)
 	if err != nil {

@@ -12,10 +12,26 @@ import (
 const sessionBackends, pinnedBackends = 7, 4
 
 // fillPool opens transactions on all of the backends that sessions may use.
-func fillPool(t *testing.T, s *stage) (holders []*harness.Client) {
+func fillPool(t *testing.T, s *stage) []*harness.Client {
+	return openTransactions(t, s, sessionBackends)
+}
+
+// fillPreparedPool is fillPool for a node that has had a Parse by itself, and so keeps one of those backends for the next.
+func fillPreparedPool(t *testing.T, s *stage) []*harness.Client {
+	holders, admin := openTransactions(t, s, sessionBackends-1), s.behind.As("postgres", "")
+	locker := admin.Dial(t)
+	locker.MustQuery(t, "BEGIN; LOCK last_made")
+	harness.Must(t, s.proxied.Dial(t).Send(parseMessages(t, "P - TABLE last_made | S")))
+	harness.Eventually(t, "the Parse to wait", func() bool {
+		return locker.MustQuery(t, "SELECT FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))") != nil
+	})
+	return append(holders, locker)
+}
+
+func openTransactions(t *testing.T, s *stage, n int) (holders []*harness.Client) {
 	// Until a node has flushed, sessions may have the flushes' place too.
 	s.proxied.Exec(t, "INSERT INTO keyless VALUES ('first')", "DELETE FROM keyless WHERE v = 'first'")
-	for range sessionBackends {
+	for range n {
 		c := s.proxied.Dial(t)
 		c.MustQuery(t, "BEGIN; SELECT count(*) FROM private")
 		holders = append(holders, c)

@@ -49,7 +49,7 @@ func TestRefusalIsJudgedByTheStatementsThatWouldHaveRun(t *testing.T) {
 				t.Fatalf("%s:\n%v", c.before, replies)
 			}
 		}
-		holders := fillPool(t, s)
+		holders := fillPreparedPool(t, s)
 		for i, c := range cases {
 			harness.Must(t, clients[i].Send(parseMessages(t, c.refused)))
 		}

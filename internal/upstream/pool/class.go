@@ -34,6 +34,9 @@ const Prepares Table = 2
 // Applies stands for a table in the requests of flushes whose commits wait for a standby's replay.
 const Applies Table = 3
 
+// Lowers is the same for flushes that set a lower level, since the login's default may be that one.
+const Lowers Table = 4
+
 // waits reports whether the use's leases wait for something that the login's other writes do not need.
 func (u use) waits() bool { return u.class == Waiter || u.class == Flush && u.table == Applies }
 
