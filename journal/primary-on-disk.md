@@ -35,6 +35,11 @@ So each node now notes each primary, in its own cluster's list alone, with a num
 It leaves the order alone, since putting its own entry last led restarted nodes back to an old primary (`loss-rolling-restart-leads-a-node-back-to-the-older-timeline`).
 That replaces the exception for lone hosts and the writing to other clusters' lists.
 
+A start that prefers a server to a listed earlier one counts as a move (`loss-restarted-node-takes-an-old-primary-that-another-node-had-outlived`). So a drill's node must not list the primary.
+
+**Open:** `loss-node-that-went-back-by-unlisting-returns-to-the-server-that-it-left`, which a model testing this form found. A start on the old primary alone may be a failback, or a node whose `upstream` is out of date.
+At first any later entry outranked a higher timeline, which by reading mends this case. That rule was part of the rolling restart's loss, and would let one stale node lead all others back. Left to try is refusing both servers until the operator chooses.
+
 Keying the list by the node's `listen` address was rejected on paper: pods share that, and a replacement may have another.
 A drill's node that runs while all others are down still costs a `PAUSE`, if its host then does not answer. Nothing tells that from a failover.
 

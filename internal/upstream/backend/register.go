@@ -43,7 +43,7 @@ func (r register) path(system string) string {
 type entry struct {
 	Appointment
 	Turn     uint64 `json:",omitempty"` // orders the entries of all lists; an older version wrote none
-	First    bool   `json:",omitempty"` // a node has started there, and none has moved there
+	First    bool   `json:",omitempty"` // only nodes that list no earlier primary have started there, and none has moved there
 	Back     bool   `json:",omitempty"` // a node has gone back there from another of its hosts
 	Outlived uint64 `json:",omitempty"` // a node still used it after this turn
 	Seal     lots   `json:",omitzero"`
@@ -113,7 +113,7 @@ func (u *Upstream) enter(next Appointment) {
 	moves := u.primary != identity{} && u.place() != next.Place
 	for _, e := range earlier {
 		if u.primary == (identity{}) && u.Lists(e.Address) && e.Address != next.Address && e.Started != next.Started {
-			u.former = append(u.former, e.Place)
+			u.former, moves = append(u.former, e.Place), true
 		}
 	}
 	u.mu.Unlock()
