@@ -44,7 +44,6 @@ func (s State) String() string {
 
 // published is the part of a session that other goroutines may read.
 type published struct {
-	shown       atomic.Uint32 // the last backend whose ID it has learnt
 	state       atomic.Uint32
 	activity    activity
 	backend     atomic.Uint32

@@ -3,6 +3,8 @@ package session
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
@@ -13,18 +15,26 @@ import (
 // A client that has learnt its backend's process ID keeps that backend while there are plenty, so that the ID names its work.
 // Afterwards the backend is closed, so that the ID names nobody else's.
 
+// maxLearnt bounds the IDs by which a client can be signalled. Its first ones stay, and its last.
+const maxLearnt = 16
+
 // noteShownPID follows a statement that is about to run.
 func (s *session) noteShownPID(summary *classify.Summary) {
 	if summary.ShowsPID {
 		s.shownPID, s.link.shown = s.link.conn.PID, true
-		s.published.shown.Store(s.shownPID)
+		s.m.mu.Lock()
+		defer s.m.mu.Unlock()
+		if !slices.Contains(s.learnt, s.shownPID) {
+			s.learnt = append(s.learnt[:min(len(s.learnt), maxLearnt-1)], s.shownPID)
+		}
 	}
 }
 
 // keepShown follows a transaction whose state has been saved.
 func (s *session) keepShown() {
 	l, kept := s.link, s.holds&carry.Shown != 0
-	if s.holds &^= carry.Shown; l.shown && s.holds == 0 && !l.unfit && l.broken == nil && (kept || s.takeSparePin()) && s.lease.Plenty() && l.broken == nil {
+	if s.holds &^= carry.Shown; l.shown && s.holds == 0 && !l.unfit && l.broken == nil && (kept || s.takeSparePin()) && s.lease.Plenty() &&
+		(kept || s.lease.Renewable(s.waitContext())) && l.broken == nil {
 		s.holds = carry.Shown
 	}
 }
@@ -47,13 +57,33 @@ func (s *session) yieldShown() error {
 
 func (s *session) hasPinnedState() bool { return s.holds&^carry.Shown != 0 }
 
-// outliveShown takes the outcome of a read from a backend that rests. The loss of such a one costs its client nothing.
+// outliveShown takes the outcome of a read from a backend that rests. The loss of such a one costs its client nothing, unless it is aimed at that.
 func (s *session) outliveShown(err error) error {
-	if err == nil || s.link.broken == nil || !s.onlyShown() || wire.HasCode(s.link.broken, codeIdle) {
+	if err == nil || s.link.broken == nil || !s.onlyShown() {
 		return err
+	}
+	if wire.HasCode(s.link.broken, codeIdle) || s.wasTerminated() {
+		return s.link.broken
 	}
 	s.discard()
 	return nil
+}
+
+// wasTerminated reports whether a pinned backend was ended while its server went on.
+func (s *session) wasTerminated() bool {
+	if !wire.HasCode(s.link.broken, codeTerminated) {
+		return false
+	}
+	lost := time.Now()
+	time.Sleep(pause) // a server that stops ends its other processes meanwhile
+	ctx, cancel := context.WithTimeout(s.ctx, asideTimeout)
+	defer cancel()
+	rows, _ := s.m.pool.QueryOwn(ctx, "SELECT EXTRACT(epoch FROM pg_catalog.now() - pg_catalog.pg_postmaster_start_time())")
+	if len(rows) == 0 {
+		return false
+	}
+	uptime, _ := time.ParseDuration(rows[0][0] + "s")
+	return uptime > time.Since(lost)
 }
 
 // shownTo returns the login's ID of the one client that has learnt a backend's, if the server cannot signal it by that. Otherwise it returns pid.
@@ -61,7 +91,7 @@ func (s *session) shownTo(pid uint32) uint32 {
 	var told []*session
 	s.m.mu.Lock()
 	for _, other := range s.m.sessions {
-		if pid != 0 && other.published.shown.Load() == pid {
+		if slices.Contains(other.learnt, pid) {
 			told = append(told, other)
 		}
 	}

@@ -14,14 +14,23 @@ Case: `wrong-cancel-by-backend-pid-hits-another-client`. Found by a model checki
 
 **Second fix.** The first broke plain use: `wrong-lone-pg-backend-pid-names-no-process` and `wrong-aliased-pg-backend-pid-names-a-closed-backend`, found by models testing passing through.
 Now a client that has learnt the ID keeps its backend under a spare pin. It looks ten times a second whether the pool is full or paused, or anybody has waited for a second, and then closes the backend.
-So pins cannot run out. Every call in a query counts, in an expression or `RETURNING` too, unless it is only compared or stored.
+So pins cannot run out.
 
 It costs such a client its merging. That concerns at most a quarter of the pins.
 
 A model testing that found two faults. A restart ended those clients (`wrong-restart-ends-idle-clients-that-once-asked-for-their-pid`), so now they outlive the backend.
 And once it was given up, its ID cancelled nothing (`wrong-cancel-by-a-lone-backend-pid-does-nothing-after-one-busy-moment`). The node now takes it for the login's, unless the server has a process of that ID again.
 
+It then found four more:
+
+| Case | Mend |
+|---|---|
+| `hang-call-that-only-passes-its-pid-costs-a-backend-each-time` | We had counted every call that is not only compared or stored, so 90 calls of a logging function cost 85 logins. Undone |
+| `wrong-asking-for-a-pid-ends-the-other-clients-of-a-rotated-password` | A backend is kept only after a login has shown that its password still works |
+| `wrong-first-backend-pid-names-nobody-once-its-client-asks-again` | A session keeps its first 15 IDs and its last |
+| `wrong-terminate-by-a-backend-pid-succeeds-and-its-client-lives-on` | After 57P01 the client ends if the server has gone on |
+
 **Still open.** A node cannot keep a process for each of more clients than it has backends, so on a busy one the first fix is all there is: `wrong-backend-pid-names-no-process-on-a-busy-node`.
-An ID from stored code or `pg_stat_activity` is not followed: `wrong-cancel-by-a-computed-backend-pid-hits-another-client`. The proof could mark code that calls the function, but audit triggers do, and each of their transactions would pay the cost above (judged on paper).
+An ID from an expression, `RETURNING`, stored code or `pg_stat_activity` is not followed: `wrong-cancel-by-a-computed-backend-pid-hits-another-client`. The proof could mark code that calls the function, but audit triggers do, and each of their transactions would pay the cost above (judged on paper).
 
 **Tests.** The cases, `hang-clients-that-know-their-process-ids-keep-others-out` and `TestLearnedProcessIDNamesItsClientAlone`.

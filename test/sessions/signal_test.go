@@ -127,8 +127,7 @@ func TestLearnedProcessIDNamesItsClientAlone(t *testing.T) {
 		watchdog.MustQuery(t, "CREATE TABLE asked (n int)")
 		for _, ask := range []harness.Step{
 			harness.Query("SELECT pg_backend_pid()"), harness.Extended("SELECT pg_catalog.pg_backend_pid()"), harness.Query("SELECT pg_backend_pid() AS pid"),
-			harness.Query("BEGIN; SELECT pg_backend_pid(); COMMIT"), harness.Query("SELECT CAST(pg_backend_pid() AS text)"), harness.Query("VALUES (pg_backend_pid())"),
-			harness.Query("WITH p AS (SELECT pg_backend_pid()) TABLE p"), harness.Extended("INSERT INTO asked VALUES (1) RETURNING pg_backend_pid()"),
+			harness.Query("BEGIN; SELECT pg_backend_pid(); COMMIT"),
 		} {
 			watched := s.proxied.Dial(t)
 			pid := watched.Do(ask).Rows()[0]

@@ -8,18 +8,9 @@ func (sc *scanner) call(function []byte) {
 	case "lastval", "currval":
 		sc.readSequence(sc.arguments())
 	case "pg_backend_pid":
-		sc.out.ShowsPID = sc.out.ShowsPID || sc.mayReturnCall()
+		sc.out.ShowsPID = sc.out.ShowsPID || sc.head.is("select") && sc.parens == 0 && (sc.inFrom == 0 || sc.afterFrom)
 	}
 }
-
-// mayReturnCall reports whether the value of a call without arguments may reach the client. One that is only compared or stored does not.
-func (sc *scanner) mayReturnCall() bool {
-	next := sc.cursor
-	returns := sc.form == query || sc.head.is("declare") || sc.head.is("copy")
-	return returns && sc.storing == 0 && sc.nameStart != sc.comparedAt && next.take("(", ")") && !next.compares()
-}
-
-func (c *cursor) compares() bool { return c.is("=") || c.is("<>") || c.is("!=") }
 
 // argument is one argument of a call.
 type argument struct {

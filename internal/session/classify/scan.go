@@ -101,7 +101,6 @@ type scanner struct {
 	reads      reading
 	relationAt int       // where a keyword has called for the name of a relation
 	nameStart  int       // where the current qualified name began
-	comparedAt int       // where a comparison's right side begins
 	qualified  bool      // the last token was a dot
 	afterFrom  bool      // the current name stands for a table
 	schema     qualifier // the word before that dot
@@ -109,7 +108,6 @@ type scanner struct {
 	parens     int
 	selects    uint64 // by depth of parentheses: whether that level is a query,
 	inFrom     uint64 // and whether it is in its FROM clause
-	storing    uint64 // and whether it is a write ahead of its RETURNING
 	creates    bool   // it is a CREATE
 	routine    bool   // of a function or a procedure
 	atomicBody bool   // the cursor is between its BEGIN ATOMIC and END, where a semicolon ends nothing
@@ -144,7 +142,6 @@ func (sc *scanner) run() {
 		}
 		sc.form, sc.creates, sc.with, sc.parens, sc.selects, sc.inFrom = utility, false, false, 0, 1, 0
 		sc.head, sc.reads, sc.relationAt, sc.routine = sc.cursor, undecided, -1, false
-		sc.comparedAt, sc.storing = -1, 0
 		commands := len(sc.out.Commands)
 		head := sc.tok.Start
 		sc.command()
@@ -177,10 +174,6 @@ func (sc *scanner) statement() (end int) {
 			sc.out.Params = true
 		case sqltext.Operator:
 			sc.out.reaches = true
-			if next := sc.cursor; next.compares() {
-				next.advance()
-				sc.comparedAt = next.tok.Start
-			}
 		}
 		switch p := sc.punct(); {
 		case p == ';' && (sc.depth > 0 || sc.parens <= 0 && !sc.atomicBody):
@@ -192,7 +185,6 @@ func (sc *scanner) statement() (end int) {
 			sc.parens++
 			sc.selects, sc.inFrom = sc.selects&^sc.level(), sc.inFrom&^sc.level()
 		case p == ')':
-			sc.storing &^= sc.level()
 			sc.parens--
 		}
 		if sc.qualified = sc.punct() == '.'; !sc.qualified {
@@ -246,10 +238,6 @@ func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 	switch string(word) {
 	case "as", "with", "recursive", "table", "copy":
 		sc.relationAt = sc.tok.Start
-	case "insert", "merge", "update", "delete":
-		sc.storing |= sc.level()
-	case "returning":
-		sc.storing &^= sc.level()
 	}
 	switch string(word) {
 	case "insert", "merge":

@@ -21,6 +21,7 @@ type Backend interface {
 	Rouse(ctx context.Context) error
 	Irreplaceable(ctx context.Context) bool
 	Plenty() bool
+	Renewable(ctx context.Context) bool
 }
 
 var _ Backend = (*pool.Lease)(nil)
@@ -112,6 +113,9 @@ func (l *Lease) Irreplaceable(ctx context.Context) bool { return l.backend.Irrep
 
 // Plenty reports whether a backend that is Counted may stay so without need.
 func (l *Lease) Plenty() bool { return l.backend.Plenty() }
+
+// Renewable reports whether the backend's login can open another.
+func (l *Lease) Renewable(ctx context.Context) bool { return l.backend.Renewable(ctx) }
 
 // Observe takes each reply to the statements of a scrub, and the ReadyForQuery that follows them.
 func (l *Lease) Observe(typ byte, body []byte) {

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ func (l *Lease) Plenty() bool {
 	p := l.pool
 	p.mu.Lock()
 	defer p.unlock()
-	return l.slot != nil && p.mayPin(l.slot.group) && p.leavesRoom(0)
+	return l.slot != nil && l.slot.group.refusal == nil && p.mayPin(l.slot.group) && p.leavesRoom(0)
 }
 
 // PlentyFor reports whether that would hold for one more such client, and pins would still be few.
@@ -26,4 +27,23 @@ func (p *Pool) PlentyFor(login backend.Login) bool {
 func (p *Pool) leavesRoom(more int) bool {
 	waits := func(q *queue) bool { return q.head() != nil && time.Since(q.head().arrived) > longPinWait }
 	return !p.paused && p.budget.room(another) > more && !slices.ContainsFunc(p.queues, waits)
+}
+
+// Renewable reports whether the backend's login can still open another. If that takes a password, it finds out by logging in.
+func (l *Lease) Renewable(ctx context.Context) bool {
+	p := l.pool
+	p.mu.Lock()
+	g := l.slot.group
+	login := backend.Login{Database: g.key.database, User: g.key.user, Secret: g.secret}
+	p.unlock()
+	if login.Secret.IsZero() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.upstream.Config().ConnectTimeout)
+	defer cancel()
+	other, err := p.acquireFresh(ctx, login, backend.Internal, request{gentle: true})
+	if err == nil {
+		other.Release()
+	}
+	return err == nil
 }

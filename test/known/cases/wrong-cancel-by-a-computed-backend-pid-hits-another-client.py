@@ -1,6 +1,6 @@
 """A client learns its backend's process ID from a function, and its watchdog later gives that to `pg_cancel_backend`. Another client's insert gets 57014.
 
-Who meets it: contrived. It takes a call in a function, view or default, or a read of pg_stat_activity.
+Who meets it: contrived. It takes a call in brackets, a function or RETURNING, or a read of pg_stat_activity.
 Control: the call is a plain item of the select list.
 """
 
