@@ -22,7 +22,7 @@ func TestHowATransactionEnded(t *testing.T) {
 	const committed, rolledBack, uncertain = "committed", "rolled back", "uncertain"
 	var (
 		ran      = []reply{{typ: wire.MsgParseComplete}, {typ: wire.MsgBindComplete}, {wire.MsgCommandComplete, []byte("COPY 2\x00")}}
-		ready    = reply{typ: wire.MsgReadyForQuery}
+		ready    = reply{wire.MsgReadyForQuery, []byte{wire.TxIdle}}
 		noticeOf = func(routine string) reply {
 			return reply{wire.MsgNoticeResponse, []byte("SWARNING\x00VWARNING\x00C01000\x00Mwarning\x00R" + routine + "\x00\x00")}
 		}
