@@ -21,7 +21,7 @@ const maxBegin = 96
 func (s *session) deferBegin(sql string) {
 	s.lease.Begin()
 	s.begin, s.tx = sql, wire.TxOpen
-	s.opening, s.savepoints, s.beginBound = s.begin, nil, false
+	s.opening, s.savepoints, s.beginBound, s.rolledBack = s.begin, nil, false, false
 }
 
 // sendBegin starts the transaction of a client that pauses after its BEGIN, so that now() and the server's timeouts

@@ -25,7 +25,7 @@ func (s *session) nests(st *prepared.Statement) bool {
 // answerSavepoint answers the current request if it is such a statement, in a transaction that has no backend.
 func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 	r, match := &s.current, savepointCommand.FindSubmatch(st.SQL)
-	if !s.nests(st) || match == nil && s.tx != wire.TxOpen || !r.runs() || r.binds && len(s.bind.Portal) > 0 || len(st.Declared) > 0 || !s.bindFits(r, noResult) {
+	if !s.nests(st) || match == nil && (s.tx != wire.TxOpen || !s.rolledBack) || !r.runs() || r.binds && len(s.bind.Portal) > 0 || len(st.Declared) > 0 || !s.bindFits(r, noResult) {
 		return false
 	}
 	if match == nil {
@@ -45,7 +45,7 @@ func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 		kept := s.savepoints[:at+1]
 		s.lease.End()
 		s.deferBegin(s.opening)
-		tag, s.savepoints, s.missed = "ROLLBACK", kept, false
+		tag, s.savepoints, s.missed, s.rolledBack = "ROLLBACK", kept, false, true
 	case at >= 0 && open:
 		tag, s.savepoints = "RELEASE", s.savepoints[:at]
 	default:

@@ -84,6 +84,7 @@ type session struct {
 	beginBound bool        // that, or a command behind it, has left the unnamed portal
 	opening    string      // the same, for as long as its transaction lasts
 	savepoints []string    // the commands that were deferred behind it
+	rolledBack bool        // to one of them
 	link       *link       // nil in the phases that have no backend
 	holds      carry.Holds // why it is pinned
 

@@ -8,6 +8,6 @@ Case: `hang-timeout-in-a-nested-block-wedges-psycopg`. Found by a model testing 
 
 **Fix.** The node answers that command in a block that has no backend. A pinned client's savepoint in a pause used to end its session. While its block is empty, such commands now pass the pause.
 
-**Cost.** None known.
+**Cost.** That command then takes no snapshot, and the next statement does. So it is answered only behind a `ROLLBACK TO` (`wrong-deallocate-all-behind-begin-takes-no-snapshot`).
 
 **Test.** The case, with and without prepared statements, a pin and a pipeline.
