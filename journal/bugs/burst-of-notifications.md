@@ -6,8 +6,8 @@
 
 **Cause:** The node read the shared backend at full speed, and ended a client that was 32 MiB behind.
 
-**Fix:** It stops reading instead, while all listeners of that role have something left to take and none waits for an answer. The rest stays in the server's queue.
+**Tried, and undone:** The node stopped reading while all listeners of the role had something left to take. That mended the case, but a model that read the change broke it twice.
+The server process then blocks in a write while it has a transaction, so others' `DROP DATABASE` and `CREATE INDEX CONCURRENTLY` hung (`hang-listener-in-a-transaction-holds-up-others-ddl-after-a-burst`).
+And the node missed a restart (`wrong-listen-fails-after-a-restart-behind-a-slow-listener`). To stall others is worse than to end one listener with an error that says why.
 
-**Still open** (`loss-burst-of-notifications-ends-a-slow-listener-beside-a-quick-one`)**:** To wait in the other cases would let one slow client hold up its role's other listeners. Left to try: moving those to a new backend, behind a mark.
-
-**Test:** That case.
+**Open** (`loss-burst-of-notifications-ends-a-slow-listener-beside-a-quick-one`, which shows it without timing). Left to try: keeping the backlog on the node's disk.

@@ -37,7 +37,6 @@ type feed struct {
 	requests []*request // unanswered, oldest first
 	nextSync *request   // an unsent request that further Syncs can share
 	idle     *time.Timer
-	resting  bool // in awaitRoom
 }
 
 type channel struct {
@@ -49,7 +48,6 @@ type request struct {
 	subscriber *Subscriber // set for LISTEN
 	channels   []string    // set for LISTEN
 	syncs      bool
-	pulses     bool // nobody waits for it
 	done       chan struct{}
 
 	waiters []*Subscriber // to be woken by the answer

@@ -46,7 +46,6 @@ type Hub struct {
 
 	// mu guards what follows, and every feed and Subscriber. Release it with unlock.
 	mu      sync.Mutex
-	changed sync.Cond // at each unlock
 	feeds   map[feedKey]*feed
 	count   uint64                   // of the notifications delivered
 	backlog int                      // bytes of waiting notifications
@@ -70,7 +69,6 @@ func New(p *pool.Pool, reg prometheus.Registerer, log *slog.Logger) *Hub {
 			Name: "pgcarpool_listeners_dropped_total", Help: "Clients that were told that they have missed notifications.",
 		}, []string{"reason"}),
 	}
-	h.changed.L = &h.mu
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	return h
 }
@@ -95,7 +93,6 @@ func (h *Hub) Close() {
 func (h *Hub) unlock() {
 	waking := h.waking
 	h.waking = nil
-	h.changed.Broadcast()
 	h.mu.Unlock()
 	for _, s := range waking {
 		s.wake()

@@ -113,7 +113,6 @@ func (f *feed) receive(body []byte) error {
 	f.hub.received.Inc()
 	f.hub.mu.Lock()
 	defer f.hub.unlock()
-	f.awaitRoom(name, len(message))
 	if c := f.channels[string(name)]; c != nil {
 		f.hub.deliver(&notification{message: message, channel: name}, c.active)
 	}

@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -25,24 +24,17 @@ func (f *feed) watch(ctx context.Context, conn *backend.Conn) {
 			return
 		case <-time.After(pulse):
 		}
-		if missed++; f.feelPulse() || !f.mightAnswer(ctx, conn.PID) {
+		if missed++; f.heard.Swap(false) {
+			missed = 0
+			f.hub.mu.Lock()
+			f.sync()
+			f.hub.unlock()
+		} else if !f.mightAnswer(ctx, conn.PID) {
 			missed = 0
 		}
 	}
 	f.hub.log.Warn("the server process for notifications does not answer", "pid", conn.PID)
 	conn.Close() // read reports it
-}
-
-// feelPulse reports whether the backend has been heard or is not being read. If it has been heard, it is asked again.
-func (f *feed) feelPulse() bool {
-	f.hub.mu.Lock()
-	defer f.hub.unlock()
-	if f.resting || !f.heard.Swap(false) {
-		return f.resting
-	}
-	r := f.send(wire.AppendSync(f.unsent))
-	r.syncs, r.pulses = true, true
-	return true
 }
 
 func (f *feed) mightAnswer(ctx context.Context, pid uint32) bool {
