@@ -65,13 +65,16 @@ func (s *session) keepFrozen() error {
 	return nil
 }
 
-const codeBadValue = "22P02" // as for an enum, and not for a time
+const (
+	codeBadTime  = "22007"
+	codeBadValue = "22P02" // as for an enum
+)
 
 // tryClock finds out whether the server reads a clock word as a time. Only then does it refuse another word in its place.
 func (s *session) tryClock(st *prepared.Statement) prepared.Freeze {
 	if s.declaresNow(st) {
 		return prepared.Declared
-	} else if s.parseWithout(st, classify.ClockLiterals(st.SQL, s.dialect)) != nil { // or it cannot tell, as while a table is locked
+	} else if wire.HasCode(s.parseWithout(st, classify.ClockLiterals(st.SQL, s.dialect)), codeBadTime) {
 		return prepared.Found
 	}
 	return prepared.NoTime

@@ -43,6 +43,11 @@ func (s *session) keepColumns(name []byte, st *prepared.Statement, now []wire.Fi
 	if names == nil {
 		return false
 	}
+	for i, old := range names {
+		if old != now[i].Name && (slices.Contains(q.Names, old) || slices.Contains(q.Names, now[i].Name)) { // that word now means something else
+			return false
+		}
+	}
 	head, tail, end := q.Keeping(names)
 	e := carry.Edit(st.SQL[:end], s.dialect.UTF8)
 	e.Add(head)

@@ -21,6 +21,7 @@ With 30 clients on 10 backends, three kinds of function and two new columns, no 
 **Cost.** After such a migration, each use costs a look-up and a second Parse, and does not merge, until the client prepares again.
 
 **Left.** These still get 0A000, since more columns could change their rows or the old column is not certain: `DISTINCT`, set operations, natural joins, `ORDER BY 1`, writes, and a renamed column behind a dropped one.
+So does a text that has a new or renamed column's name. A model testing the fix showed that it gave wrong values (`wrong-prepared-call-silently-reads-a-new-column-in-place-of-its-own-name`).
 A plan that ended between the last use and the migration is taken to have been made again.
 
 **Still open.** `wrong-renamed-type-breaks-a-prepared-statement`. This way does not reach it, nor [a renamed label](prepared-statement-lost-its-enum-label.md): the Parse itself fails, which ends the client's transaction,

@@ -7,7 +7,8 @@ Case: `wrong-prepared-statement-reads-an-untyped-now-anew`. Found by a model com
 **Cause.** Only a text that gave the word a type pinned its backend. The node could not tell any other from plain text or an enum's label.
 
 **Fix.** The server tells. Once the transaction has ended, the statement is parsed with another word in that place. Only the input of a date or time then fails with 22007,
-also inside an array, a range or a domain. Such a statement takes a spare pin. So does one that cannot be tried, as while its table is locked.
+also inside an array, a range or a domain. Such a statement takes a spare pin. One that cannot be tried, as behind a lock or a local search path, is read anew as before.
+At first that pinned too, even for plain text (`hang-text-now-under-a-local-search-path-pins-its-client`).
 
 **Cost.** A named statement with a clock word in any string costs a Parse or two and a reset, and an error in the server's log if that is a time or a label.
 Clients that get the pin no longer merge.

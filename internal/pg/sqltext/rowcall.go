@@ -10,6 +10,7 @@ import (
 // Its lists also have words that are none of what they say.
 type StarQuery struct {
 	Calls, Casts, Relations []string
+	Names                   []string `json:"-"` // all
 
 	end int // of its last token
 }
@@ -34,7 +35,8 @@ func ReadStarQuery(sql []byte, d Dialect) *StarQuery {
 		if !c.isName() {
 			continue
 		}
-		switch name, _ := c.lex.Ident(c.tok); {
+		name, _ := c.lex.Ident(c.tok)
+		switch q.Names = append(q.Names, name); {
 		case next.isByte('('):
 			q.Calls, calls = append(q.Calls, name), calls || from && previous.isAny("from", "join", "lateral", ",", ".")
 		case previous.is("::"):
