@@ -32,4 +32,18 @@ The same comparison, with 0e633065. The second run of that had a busy host: its 
 | TPC-B | 6.0, 6.0, 6.3 | 5.9, 5.7, 6.5 | -2% |
 | PL/pgSQL call | 11.9, 11.6, 11.6 | 10.7, 10.2, 11.9 | -8% |
 
+## After the fixes of budgets and rounded keys
+
+The same comparison, with 1353d102. Later mends were not timed. Every audit was clean, and 98.8% merged in each.
+
+| Load, in thousands a second | 0.3.0 | With the fixes | Medians |
+|---|---|---|---|
+| Main job, saturated | 188, 197, 221 | 186, 185, 202 | -6% |
+| Its p99, in ms | 38, 33, 30 | 40, 39, 39 | +18% |
+| Workers, seed 615 | 8.7, 7.7, 9.4 | 7.8, 7.3, 8.5 | -10% |
+| Prepared select | 43, 45, 50 | 31, 32, 32 | -29% |
+| Simple select | 42, 43, 48 | 39, 43, 37 | -9% |
+| TPC-B | 6.2, 6.4, 6.7 | 6.2, 6.6, 5.9 | -3% |
+| PL/pgSQL call | 11.6, 11.9, 13.5 | 11.3, 11.3, 11.5 | -5% |
+
 The costs in availability are in the [changelog](../CHANGELOG.md#costs), and in each bug's file.
