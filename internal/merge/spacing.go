@@ -195,7 +195,7 @@ func (c *Client) takePlaces() {
 			if key := &each.shape.Plan.TimedKeys[i]; key.Binds(each.Cells) {
 				r.places = append(r.places, &place{
 					engine: c.engine, bell: &c.waiter.bell, key: seriesKey{r.scope.Value().login.Database, each.SeriesKey(key)},
-					grain: key.Grain, arrived: r.arrived, rested: c.restedFor(),
+					grain: key.GrainOf(each.Cells), arrived: r.arrived, rested: c.restedFor(),
 				})
 			}
 		}

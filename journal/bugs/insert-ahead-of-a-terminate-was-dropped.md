@@ -12,6 +12,6 @@ Case: `loss-insert-ahead-of-a-terminate-is-dropped`. Found by a model testing dr
 
 **Left.** A longer wait still ends with its client, as the manual says. Otherwise clients that time out and connect again would fill a stalled node.
 
-At first each retry of a blocked row began that second again, so rows were stored long after their clients had left. A model testing the change found that.
+At first each retry of a blocked row began that second again, so rows were stored long after their clients had left. A model testing the change found that: `wrong-blocked-rows-of-clients-that-left-are-stored-long-after`.
 
 **Test.** The case, and `TestRetriesDoNotHideThatAClientHasLeft`.

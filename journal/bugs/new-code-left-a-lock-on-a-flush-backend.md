@@ -10,4 +10,7 @@ Case: `leak-new-triggers-session-lock-stays-on-a-flush-backend`. Found by a mode
 
 **Cost.** One round trip after a flight that ends in a rollback, and two more after DDL.
 
-**Test.** The case.
+A model testing this found two faults. Built-in functions all counted as harmless: `leak-new-defaults-built-in-lock-stays-on-a-flush-backend`. And from PostgreSQL 16 on the table's OID was read as octal,
+so any DDL cost the backend: `wrong-added-column-ends-a-client-with-an-old-password`. DDL that does add code can still cost a login its last backend.
+
+**Test.** The cases.

@@ -7,3 +7,5 @@ Case: `hang-odd-units-behind-one-locked-table-stop-all-other-statements`. Found 
 **Cause.** A second fix for [blocked replays](blocked-replays-held-up-others.md) passed such units through, where a table has no limit.
 
 **Fix.** That was undone. **Cost.** None. **Test.** The case.
+
+A second limit on flushes under `remote_apply` was undone with it. It counted those that only waited for a backend: `hang-role-at-its-limit-stops-all-other-roles-remote-apply-inserts`.

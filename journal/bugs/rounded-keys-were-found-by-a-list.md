@@ -21,10 +21,10 @@ Two clients that send without a pause would have kept a distance of a second for
 
 | Case | Cause | Fix, and what it leaves |
 |---|---|---|
-| Inserts of 8 random sensors jammed each other for seconds; it measures speed, and is not kept | A unit was in the series of each of its rows, so delays spread | It has one series. Units whose keys only overlap keep no distance |
+| `hang-multi-row-inserts-under-a-utc-time-key-stall-for-seconds-with-no-fault`; it measures speed, and is not kept | A unit was in the series of each of its rows, so delays spread | It has one series. Units whose keys only overlap keep no distance |
 | `hang-rows-under-a-timed-key-never-queue-for-their-tables-lock` | They never had a place in the lock's queue | They go to their sessions 250 ms apart |
-| `hang-trigger-that-sets-an-id-and-a-time-puts-a-whole-table-in-one-series` | A trigger's draw counted only if it assigned nothing else | It counts for any column but a time. A lone column that a trigger makes of no sent value is no timed key |
-| `loss-pooled-connection-that-was-held-sends-its-next-reading-into-the-backlog` | A pool's reuse of a connection looked like a client that never rests | That rule holds only under an unknown grain, where such a reading can still be lost |
+| `hang-trigger-that-sets-an-id-and-a-time-puts-a-whole-table-in-one-series` | A trigger's draw counted only if it assigned nothing else | It counts for any column but a time or one that the client sends: `loss-trigger-that-draws-an-id-makes-any-column-it-sets-count-as-one`. A lone column that a trigger makes of no sent value is no timed key |
+| `loss-pooled-connection-that-was-held-sends-its-next-reading-into-the-backlog` | A pool's reuse of a connection looked like a client that never rests | That rule holds only under an unknown grain, where such a reading can still be lost, as under an epoch in seconds. The unit of a plain `date_trunc` is read again: `loss-pooled-readings-under-date-trunc-second-are-dropped-after-a-pause` |
 
 **Still open.** `loss-transactions-keyed-by-a-rounded-time-meet-after-a-stall`. A transaction's `now()` is fixed by its first statement, before the node can know what it will write. So only spacing all
 transactions that have waited for a backend would do, and by seconds. That is the third attempt of the first fix, for all work: it stalled the node at a grain of a millisecond. No new build was tried, and nothing is left to try for the kind.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 )
@@ -18,6 +19,18 @@ func (t *Table) RunsNoMoreThan(old *Table) bool {
 	same := func(a, b Trigger) bool { return a.Function == b.Function && a.Events == b.Events }
 	return t.QualifiedName() == old.QualifiedName() && len(t.Obstacles) == 0 && slices.EqualFunc(t.Triggers, old.Triggers, same) &&
 		!slices.ContainsFunc(t.Expressions, unclear) && !slices.ContainsFunc(t.reaches(), isNew)
+}
+
+// NewCallsAreTame returns a condition that no built-in function which t has gained can leave anything in a session.
+func (t *Table) NewCallsAreTame(old *Table) string {
+	known, oids := old.reaches(), []byte("0")
+	for _, oid := range t.reaches() {
+		if !slices.Contains(known, oid) {
+			oids = fmt.Append(oids, ",", oid)
+		}
+	}
+	return fmt.Sprintf(`NOT EXISTS (SELECT FROM pg_catalog.pg_proc WHERE oid OPERATOR(pg_catalog.=) ANY ('{%s}')
+  AND (provolatile OPERATOR(pg_catalog.=) 'v' OR proparallel OPERATOR(pg_catalog.<>) 's') AND proname OPERATOR(pg_catalog.!~) '%s')`, oids, freshFunctions)
 }
 
 // reaches lists its columns' types, and what its expressions call or cast to.

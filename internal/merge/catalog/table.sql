@@ -7,7 +7,7 @@
 -- so there are no joins to misplan: only look-ups by a key, or by an array of keys.
 -- No partition is locked. Nor is a table that has a zero before its OID, since its expressions are then not printed.
 WITH RECURSIVE named AS (
-  SELECT CASE WHEN name ~ '^[0-9]' THEN name::oid ELSE {{relation of name}} END AS oid, name !~ '^0' AS printed FROM (SELECT $1 OFFSET 0) asked(name)
+  SELECT CASE WHEN name ~ '^[0-9]' THEN pg_catalog.int8in(pg_catalog.textout(name))::oid ELSE {{relation of name}} END AS oid, name !~ '^0' AS printed FROM (SELECT $1 OFFSET 0) asked(name)
 ), target AS (
   SELECT oid, relname, relnamespace, relkind, relrowsecurity, relispartition, relhassubclass,
          coalesce(pg_catalog.pg_partition_root(oid)::oid, oid) AS root, pg_catalog.row_security_active(oid) AS secured

@@ -24,5 +24,9 @@ func (b *Backend) mayHaveNewCode(t *Table) bool {
 		return true
 	}
 	now, err := catalog.Reread(b.Query, t.facts)
-	return err != nil || !now.RunsNoMoreThan(t.facts)
+	if err != nil || !now.RunsNoMoreThan(t.facts) {
+		return true
+	}
+	tame, err := b.Evaluate(now.NewCallsAreTame(t.facts))
+	return err != nil || tame != "t"
 }

@@ -32,6 +32,24 @@ func (k *TimedKey) Binds(cells []value.Cell) bool {
 	return !slices.ContainsFunc(k.voids, isNull) && (k.units == nil || slices.ContainsFunc(k.units, isFine))
 }
 
+// GrainOf is Grain for one row.
+func (k *TimedKey) GrainOf(cells []value.Cell) time.Duration {
+	if len(k.units) == 1 {
+		return unitGrain(string(cells[k.units[0]].Bytes))
+	}
+	return k.Grain
+}
+
+func unitGrain(unit string) time.Duration {
+	switch strings.TrimSuffix(strings.ToLower(strings.Trim(unit, "'")), "s") {
+	case "second", "sec":
+		return time.Second
+	case "millisecond":
+		return time.Millisecond
+	}
+	return 0
+}
+
 var (
 	// No wait in a node brings rows together that came a coarseUnit apart.
 	coarseUnit = regexp.MustCompile(`(?i)^'?(minute|hour|day|week|month|quarter|year)s?'?$`)
@@ -83,8 +101,8 @@ func (b *builder) timedKey(key catalog.Key) (timed TimedKey, ok bool) {
 				param, _ := strconv.Atoi(cut[1]) // it is all digits
 				timed.units = append(timed.units, param-firstSlot)
 			case cut != nil && !from.changed && coarseUnit.MatchString(cut[2]):
-			case asGiven && (c.sql == rowTime || c.sql == runningClock) && c.base.Category == catalog.CategoryDateTime && c.base.modifier >= 0:
-				grains = append(grains, time.Microsecond*time.Duration(math.Pow10(microseconds-int(c.base.modifier))))
+			case asGiven && from == c:
+				grains = append(grains, c.grain(cut))
 			default:
 				grains = append(grains, 0)
 			}
@@ -97,6 +115,17 @@ func (b *builder) timedKey(key catalog.Key) (timed TimedKey, ok bool) {
 		timed.Grain = max(slices.Max(grains), time.Millisecond)
 	}
 	return timed, true
+}
+
+// grain returns how far c's time is plainly rounded, or zero. cut is its match of truncation.
+func (c *column) grain(cut []string) time.Duration {
+	if cut != nil {
+		return unitGrain(cut[2])
+	}
+	if (c.sql == rowTime || c.sql == runningClock) && c.base.Category == catalog.CategoryDateTime && c.base.modifier >= 0 {
+		return time.Microsecond * time.Duration(math.Pow10(microseconds-int(c.base.modifier)))
+	}
+	return 0
 }
 
 func (c *column) keepsMicroseconds() bool {
@@ -139,7 +168,7 @@ func (b *builder) mayHoldTime(c *column) bool {
 func (b *builder) isID(c *column) bool {
 	makesIt := func(t *catalog.Trigger) bool {
 		work := b.functionOf(t).Work
-		return t.Before && callsAny(work, randomMakers) && c.changed
+		return t.Before && callsAny(work, randomMakers) && c.changed && (len(c.slots) == 0 || len(work.Assigned) == 1)
 	}
 	switch {
 	case len(c.draws) > 0:
