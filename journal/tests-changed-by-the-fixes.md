@@ -121,3 +121,17 @@ Another reader, who wrote none of these, read them up to e2f2d508, and ran some 
 
 Afterwards the wait for memory and the rows behind a table's lock got open cases. The lone insert is tried once, the proved read in an outage is back, and the test of zones counts the rows that pass.
 Two cases of pauses got timeouts of 5 s for 0.5, as the reader advised, and still fail without their fix. No second reader has seen those changes. The other weaknesses remain.
+
+## A further reading, of the changes after 9c0ffc83
+
+A model that had written none of them read each, up to f0baf1f9.
+
+| Change | Verdict | Then |
+|---|---|---|
+| Three fixed cases were deleted for Go tests that check less | Weaker | They are back in `test/known/timed`, which CI does not run, since they depend on timing |
+| The lifted fence lost its short `backend-wait`; the tenants got a larger budget; the computed process ID lost its `CAST` | Weaker | Restored |
+| The stopped listening backend got 60 s for 8, and may end its clients | Weaker | 20 s, and the first text is an open case |
+| The bound on definitions is tested under a memory limit of 32 MiB | Weaker: the default bound has no test | Not mended |
+| No row tests a key that is cut to hours. A merged insert with a Flush behind its Bind is in no test of durability | Gaps | Not mended |
+| A lone `pg_backend_pid()` need not equal the login's ID | Weaker, as on 0.3.0 | In the known issues |
+| Stages that need ICU are skipped on an older server without it; other set-ups follow the new budget | As strict | |

@@ -12,3 +12,5 @@ Its listeners are then told that they have missed notifications. Only ceasing to
 **Cost.** A Sync a second for each role and database that has listeners. Directly, only one client would have suffered.
 
 **Test.** The case, in test/known/fixed.
+
+**Still open** (`wrong-stopped-shared-backend-ends-other-listeners`, the case as it first was)**:** The other listeners wait 10 s and are ended. Directly they are served.

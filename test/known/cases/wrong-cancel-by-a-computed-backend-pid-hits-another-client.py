@@ -1,4 +1,4 @@
-"""A client learns its backend's process ID from a function, and its watchdog later gives that to `pg_cancel_backend`. Another client's insert gets 57014.
+"""A client learns its backend's process ID inside an expression, and its watchdog later gives that to `pg_cancel_backend`. Another client's insert gets 57014.
 
 Who meets it: contrived. It takes a call in brackets, a function or RETURNING, or a read of pg_stat_activity.
 Control: the call is a plain item of the select list.
@@ -11,11 +11,11 @@ SLOW = "INSERT INTO t SELECT 1 FROM pg_sleep(2)"
 
 def case(site):
     server = site.postgres()
-    server.sql("CREATE TABLE t (v int)", "CREATE FUNCTION own_pid() RETURNS int RETURN pg_backend_pid()")
+    server.sql("CREATE TABLE t (v int)")
 
     def bystanders(endpoint):
         watched, others, watchdog = endpoint.wire(), [endpoint.wire() for _ in range(4)], endpoint.wire()
-        pid = watched.must("SELECT pg_backend_pid(), now()" if CONTROL else "SELECT own_pid(), now()")[0][0]
+        pid = watched.must("SELECT pg_backend_pid(), now()" if CONTROL else "SELECT CAST(pg_backend_pid() AS text), now()")[0][0]
         for other in others:
             other.send(Query(SLOW))
         if not until(lambda: server.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == "4"):

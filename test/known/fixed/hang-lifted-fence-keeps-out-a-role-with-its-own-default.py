@@ -16,7 +16,7 @@ def case(site):
     server.sql("CREATE ROLE carpool SUPERUSER LOGIN PASSWORD 'old'; CREATE ROLE app LOGIN PASSWORD 'pw'; CREATE TABLE t (n int); GRANT ALL ON t TO app")
     server.sql("ALTER ROLE app SET default_transaction_read_only = off")
     standby = server.backup(standby=True).start()
-    node = site.proxy(f"postgres://carpool:old@{HOST}:{server.port},{HOST}:{standby.port}/postgres?sslmode=disable")
+    node = site.proxy(f"postgres://carpool:old@{HOST}:{server.port},{HOST}:{standby.port}/postgres?sslmode=disable", "--backend-wait", "3s")
     client = psycopg.connect(node.url("app", password="pw"), autocommit=True)
     client.execute("TABLE t")
     if not CONTROL:

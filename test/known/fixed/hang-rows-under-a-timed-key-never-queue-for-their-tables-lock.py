@@ -29,7 +29,7 @@ def case(site):
             clients[device][value].send(Query(f"INSERT INTO reading (device, value) VALUES ({device}, {value})"))
         time.sleep(0.01)  # the device's own pace
     deadline = time.monotonic() + 3
-    direct, proxied = ([c.read(timeout=max(0.01, deadline - time.monotonic())).gist for c in clients[device]] for device in clients)
+    direct, proxied = ([c.read(timeout=max(0.01, deadline - time.monotonic())).end for c in clients[device]] for device in clients)
     same(direct, proxied, "answers after ten turns")
 
 

@@ -27,7 +27,7 @@ def case(site):
         if not CONTROL:
             os.kill(pid, signal.SIGSTOP)
         try:
-            reply = second.query(QUERY, timeout=60)
+            reply = second.query(QUERY, timeout=20)
             if reply.code == "08006" and "notifications" in reply.errors[0]["M"]:
                 second = target.wire(role)
                 second.must("LISTEN two")

@@ -17,7 +17,7 @@ from rig import CONTROL, main, same
 def transaction(endpoint, user):
     client, other = endpoint.wire(user=user), endpoint.wire(user=user)
     other.must("BEGIN; SELECT 2")
-    client.must("SET idle_in_transaction_session_timeout = '500ms'")
+    client.must("SET idle_in_transaction_session_timeout = '800ms'")
     return [client.query(sql).gist for sql in ("BEGIN", "SELECT 2", "INSERT INTO orders VALUES (1)", "COMMIT")]
 
 

@@ -27,12 +27,12 @@ def case(site):
 
     def play(target):
         server.sql("ALTER ROLE app PASSWORD 'first'")
-        tenants = [connect(target, "first", options=f"-c app.tenant={n}") for n in range(16)]
+        tenants = [connect(target, "first", options=f"-c app.tenant={n}") for n in range(10)]
         if not CONTROL:
             server.sql("ALTER ROLE app PASSWORD 'second'")
         return [answer(tenant, "SELECT 2") for tenant in tenants]
 
-    same(play(server), play(site.proxy(server, "--max-backends", 24)))
+    same(play(server), play(site.proxy(server, "--max-backends", 12)))
 
 
 main(case)
