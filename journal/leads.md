@@ -40,4 +40,5 @@ Models that had not written the code tested 0.3.0, and then each group of fixes.
 - Savepoints that the node answers keep `transaction_timeout` from starting. `EXPLAIN EXECUTE` shows the rewrite of `lastval()`. An added column that is named like an `ORDER BY` alias gives 42702.
 - `explain` says "Merged" for a literal `'now'`, and under `session_replication_role = replica`. A password login in a `PAUSE` seems to open a backend. After an `UPGRADE`, five old pins of 16 backends left room for one.
 - Campaigns gave three 53000 across two pauses, and five 57P01 around `FINISH UPGRADE` and an eviction. None was traced.
+- A strict campaign on 18 (f0baf1f9; 99 faults, 310,000 confirmed rows) lost and doubled nothing. Besides known issues, it had a pipeline's 08006 and a read's 08007 that were not traced.
 - Not tried: Npgsql, Flyway, Liquibase, LDAP, TimescaleDB and Citus.

@@ -11,3 +11,5 @@
 **Cost:** An update or delete of no rows in a long pipeline now costs a barrier, and waits while the synchronous standby is away.
 
 **Test:** That case.
+
+**Caused by this fix, and open** (`hang-asyncpg-poll-of-an-empty-queue-waits-for-an-absent-standby`, found by a model that read it)**:** asyncpg's first use of an update that can never merge waits too. The loss was worse, so the fix stays. Left to try: asking the engine about a text that it was not offered.

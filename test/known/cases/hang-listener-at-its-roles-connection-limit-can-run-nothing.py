@@ -7,7 +7,7 @@ Promise: P15 and P29; sessions.md says that LISTEN follows the client.
 Cause: internal/session/notify/feed.go, Hub.feed, logs in as the client's role whatever its limit, and listen.go has no way to listen on the client's own backend.
 Who meets it: plain use, with such a role.
 Control: the limit is 2.
-/opt/before and /opt/f9b920d both show it.
+
 """
 
 from rig import CONTROL, main, same

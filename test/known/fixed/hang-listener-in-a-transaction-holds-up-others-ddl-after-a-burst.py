@@ -1,4 +1,4 @@
-"""A REGRESSION of 1353d102 (right on /opt/before and /opt/f9b920d): a listener that is 32 MiB behind in a transaction makes others' DROP DATABASE hang.
+"""A listener that is 32 MiB behind in a transaction makes others' DROP DATABASE hang.
 
 A listener has a transaction open, with no lock or snapshot, during a burst. A direct client's DROP DATABASE of ANOTHER database then gets no answer,
 nor does CREATE INDEX CONCURRENTLY in the same one. Directly both return at once. The listener gains nothing: its COMMIT still gets 53200.

@@ -11,7 +11,7 @@ session/prepare.go awaitBind gives that up only for an INSERT. The update is the
 session/commit.go noteAdmitted leaves mergeable false, and its count of 0 gets no barrier.
 
 Control: the client prepares with a Sync in place of the Flush, so the same update merges.
-/opt/before and /opt/f9b920d show it too. Seen on PostgreSQL 15, 18 and 19.
+ Seen on PostgreSQL 15, 18 and 19.
 """
 
 from rig import CONTROL, FLUSH, SYNC, Bind, Describe, Execute, Parse, expect, main, until

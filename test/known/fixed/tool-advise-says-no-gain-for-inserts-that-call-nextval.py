@@ -8,7 +8,7 @@ Promise: P172 and advise.md, "It also lists the writes that would not merge, eac
 surer than its ends". What the statistics hide is meant to be listed as not judged, which widens the range.
 Cause: advise/judge.go, Adviser.explain, sets aside only refusals marked Unread. Those for a parameter where a constant is needed
 (sqltext/call.go, "is not a plain string"; "the conflict target has a parameter") count as true causes.
-Control: the nextval is the column's default. /opt/before and /opt/f9b920d show it too.
+Control: the nextval is the column's default.
 """
 
 import subprocess

@@ -1,4 +1,4 @@
-"""A REGRESSION of 1353d102 (right on /opt/before and /opt/f9b920d): after a restart of the server, a new client's LISTEN fails because another has stopped reading.
+"""After a restart of the server, a new client's LISTEN fails because another has stopped reading.
 
 One listener is 32 MiB behind. PostgreSQL is restarted in a PAUSE. After RESUME, with the node ready, a new client of the role gets 08001 for its LISTEN.
 

@@ -8,7 +8,7 @@ Promise: P10 and P29 (transactions pass through, which is always right); P39 (ti
 Cause: internal/session/reach.go, proveAhead and asideFor: nothing keeps the backend's timer from running during the node's own wait.
 Who meets it: plain use, with a role whose limit is in use and such a timeout of under about a second.
 Control: the role has room for one more connection.
-/opt/before and /opt/f9b920d both show it.
+
 """
 
 from rig import CONTROL, main, same
