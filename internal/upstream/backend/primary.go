@@ -191,7 +191,7 @@ func (u *Upstream) enrol(ctx context.Context, c *Conn, hostIndex int, began uint
 		u.checked.CompareAndSwap(nil, c)
 	}
 	if isNew && c.own {
-		_ = u.renewSeal(ctx, c) // the next check tries again
+		_ = u.renewSeal(context.WithoutCancel(ctx), c) // a search may end at the new generation. After an error, the next check tries again
 	}
 	if isNew && u.config.Standby {
 		u.log.Info("found a standby", "address", c.server.address, "version", c.Param("server_version"), "generation", c.Generation)

@@ -22,7 +22,6 @@ const (
 type seal struct {
 	generation uint64
 	near       uint64 // a transaction ID of its time
-	unflushed  error  // why it may not be on the disk. It serves until the next is made
 	lots
 }
 
@@ -40,7 +39,7 @@ func (u *Upstream) presentSeal() lots {
 func (u *Upstream) renewSeal(ctx context.Context, c *Conn) error {
 	u.mu.Lock()
 	next, of := seal{generation: c.Generation, near: u.history.kept.xid}, Appointment{u.place(), c.server.started}
-	due := (u.seal.generation != next.generation || u.seal.unflushed != nil || next.near > u.seal.near+sealLife) &&
+	due := (u.seal.generation != next.generation || next.near > u.seal.near+sealLife) &&
 		slices.ContainsFunc(u.former, func(p Place) bool { return p.Timeline != 0 && p.lineage() == u.lineage })
 	u.mu.Unlock()
 	if !due {
@@ -59,20 +58,18 @@ func (u *Upstream) renewSeal(ctx context.Context, c *Conn) error {
 			err = failure
 		}
 	}
+	if err == nil { // an empty transaction's commit does not wait for the disk
+		err = flushLog(locallyDurable, func(sql string) error { _, err := c.Script(ctx, sql); return err })
+	}
 	if err != nil && !Withheld(err) {
 		return err
-	}
-	if err == nil { // an empty transaction's commit does not wait for the disk
-		if err = flushLog(locallyDurable, func(sql string) error { _, err := c.Script(ctx, sql); return err }); !Withheld(err) {
-			next.unflushed = err
-		}
 	}
 	next.XIDs = slices.Concat(rows...)
 	u.amend(of, func(e *entry) { e.Seal = next.lots })
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.seal = next
-	return next.unflushed
+	return nil
 }
 
 // readSeal finds out whether the server of a host that the node has left has the primary's seal.
