@@ -32,6 +32,12 @@ type failure struct {
 	late bool
 }
 
+// rejected reports whether the connection ended between the statement's own error and its ReadyForQuery, or the ROLLBACK.
+// A server sends its errors at once, so that can happen to a direct client too.
+func (f failure) rejected() bool {
+	return f.Outcome == record.Uncertain && f.Code != record.Code{} && !f.Code.Refusal()
+}
+
 // explains reports whether the fault gives a node the right to fail an attempt in this way.
 func (e event) explains(f failure) bool {
 	if f.Done < e.from || f.Sent > e.to+aftermath || (e.node != int(f.Node) && e.kind.reach < breaksPrimary) {
@@ -43,7 +49,7 @@ func (e event) explains(f failure) bool {
 	case drainsNode:
 		return f.Outcome == record.Failed || f.Code == shuttingDown
 	case killsNode:
-		return f.Outcome == record.Uncertain && f.Code == record.Code{}
+		return f.Outcome == record.Uncertain && f.Code == record.Code{} || f.rejected()
 	}
 	switch {
 	case f.Outcome == record.Failed, f.passed, f.late:
@@ -55,8 +61,8 @@ func (e event) explains(f failure) bool {
 }
 
 // judge finds the fault that explains each failure in the log. It rewrites the
-// attempts that a node turned away unrun as failed, so that the audit will
-// check that they are not stored.
+// attempts that a node turned away unrun, or that had their error before it was killed,
+// as failed. The audit then checks that they are not stored, and that such an error is their own.
 func judge(w *workload.Workload, log *record.Log, events []event, routes map[record.Token]route) *Result {
 	result := newResult()
 	tallies := make([]Tally, len(events))
@@ -76,7 +82,7 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 			f.passed = w.Row(token, a.Due).InTransaction || (a.Code != unknownOutcome && f.route == unsent && mayParse(w, &c, n))
 			f.late = a.Code == record.Code{} && f.route == unsent && followsError(w, &c, n)
 			if i := lastIndex(events, func(e event) bool { return e.explains(f) }); i >= 0 {
-				if reach := events[i].kind.reach; reach == drainsNode || (f.late && reach != killsNode) {
+				if reach := events[i].kind.reach; reach == drainsNode || (f.late && reach != killsNode) || (f.rejected() && reach == killsNode) {
 					a.Outcome, a.Code = record.Failed, cmp.Or(a.Code, noConnection)
 				}
 				tallies[i].count(f)

@@ -32,6 +32,10 @@ func TestJudge(t *testing.T) {
 		"bare close by a living node":    {breaksLinks, uncertain("", 0, 10*s), sentInFlush, false},
 		"FATAL from a living node":       {breaksLinks, uncertain("57P01", 0, 10*s), unsent, false},
 		"killed node":                    {killsNode, uncertain("", 0, 10*s), unsent, true},
+		"killed after its own error":     {killsNode, uncertain("23514", 0, 10*s), sentAlone, true},
+		"killed after an outage's error": {killsNode, uncertain("08007", 0, 10*s), sentAlone, false},
+		"another node was killed":        {killsNode, uncertain("23514", 1, 10*s), sentAlone, false},
+		"a living node left at an error": {breaksLinks, uncertain("23514", 0, 10*s), sentAlone, false},
 		"told to leave":                  {drainsNode, uncertain("57P01", 0, 10*s), unsent, true},
 		"dropped by a drain":             {drainsNode, uncertain("", 0, 10*s), unsent, false},
 		"uncertain through a delay":      {slowsNode, uncertain("08007", 0, 10*s), sentInFlush, false},
@@ -50,7 +54,8 @@ func TestJudge(t *testing.T) {
 			if result.Clean() != c.explained {
 				t.Errorf("want explained = %v, got\n%v", c.explained, result)
 			}
-			if c.reach == drainsNode && c.explained && attempts[1].Outcome != record.Failed {
+			told := c.reach == drainsNode || c.reach == killsNode && c.attempt.Code != record.Code{}
+			if told && c.explained && attempts[1].Outcome != record.Failed {
 				t.Error("the audit would let a row that was turned away be stored")
 			}
 		})
