@@ -1,6 +1,6 @@
 # A library did not follow its client
 
-Case: `wrong-librarys-setting-is-unknown-on-the-next-backend`. Found by a model that checked the manual's stated limits.
+Cases: `wrong-librarys-setting-is-unknown-on-the-next-backend`, `wrong-setting-of-a-loaded-library-is-unknown-on-the-next-backend`. Found by a model that checked the manual's stated limits.
 
 **How it showed.** After a read of a foreign table, `SHOW postgres_fdw.application_name` got 42704 on the client's next backend.
 
