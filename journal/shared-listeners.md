@@ -20,7 +20,7 @@ such workers would need 4,000 backends. That option was not built.
   where the client's stream starts. The same fact lets a client get its own NOTIFY before its ReadyForQuery.
 - **A lost backend ends its listeners' connections.** Reconnecting quietly would hide the gap, and applications rely
   on a broken connection as the sign to read the current state again.
-- **A client that falls behind is dropped,** at 32 MiB, or when it is furthest behind and the node holds 256 MiB.
+- **A client that falls behind is dropped** when it is furthest behind and the node holds 256 MiB, beside [what is on disk](bugs/burst-of-notifications.md).
   Slowing the shared backend instead would let one open transaction stall every listener.
 - **Each client's request is its own query.** Joining them would save little and let one client's failure be another's.
 

@@ -95,7 +95,7 @@ func (s *session) adoptChannels(listed []string) error {
 		}
 		s.listener.Unlisten(left...)
 	}
-	if len(listed) > len(kept) || ch.Overflowed() || !carry.AllOn(ch.Received, kept) {
+	if len(listed) > len(kept) || !ch.AllOn(kept) {
 		return s.handOver(listed, kept)
 	}
 	if len(kept) == 0 {
@@ -133,7 +133,7 @@ func (s *session) handOver(channels []string, kept map[string]bool) error {
 	defer s.listener.Unlisten(mark)
 	err := s.sendMark(mark, markPatience)
 	if noneCanNotify(err) { // then none is under way
-		if !l.channel.Overflowed() && carry.AllOn(l.channel.Received, kept) && (len(kept) == 0 || s.doWithoutMark()) {
+		if l.channel.AllOn(kept) && (len(kept) == 0 || s.doWithoutMark()) {
 			return s.leaveToHub()
 		}
 		err = s.sendMark(mark, "0")
@@ -144,22 +144,32 @@ func (s *session) handOver(channels []string, kept map[string]bool) error {
 	if err != nil {
 		return err
 	}
-	var shared []byte
-	err = s.listener.SyncTo(s.ctx, mark, kept)
-	for err == nil && s.listener.Due() {
-		shared, err = s.listener.Take(s.ctx, shared, l.conn.Param("client_encoding"))
+	if err = s.listener.SyncTo(s.ctx, mark, kept); err == nil && !l.channel.AllOn(kept) {
+		err = s.deliverReceived()
 	}
-	if err == nil && l.channel.Overflowed() {
-		err = notify.Overflow()
-	} else if err == nil {
-		own := carry.Before(l.channel.Received, mark)
-		carry.ReplaceSender(own, l.conn.PID, s.pid)
-		earlier, had := carry.Without(shared, own), len(s.out)
-		s.out = slices.Concat(s.out, earlier, own)
-		s.showSenders(s.out[had:])
+	if err == nil {
 		l.unmarked, l.marked = false, true
 	}
 	return err
+}
+
+// deliverReceived gives the client its backend's notifications, behind those that are due and that the backend has not had.
+func (s *session) deliverReceived() (err error) {
+	l := s.link
+	var shared []byte
+	for err == nil && s.listener.Due() && len(shared) <= carry.MaxReceived {
+		shared, err = s.listener.Take(s.ctx, shared, l.conn.Param("client_encoding"))
+	}
+	if err != nil {
+		return err
+	} else if l.channel.Overflowed() || s.listener.Due() {
+		return notify.Overflow()
+	}
+	own, had := l.channel.Received, len(s.out)
+	carry.ReplaceSender(own, l.conn.PID, s.pid)
+	s.out = slices.Concat(s.out, carry.Without(shared, own), own)
+	s.showSenders(s.out[had:])
+	return nil
 }
 
 const markPatience = "'200ms'"
@@ -178,12 +188,11 @@ func markSQL(mark, lockTimeout string) string {
 // sendMark notifies a channel, and returns when the backend has read the queue up to there.
 func (s *session) sendMark(mark, lockTimeout string) error {
 	ch := &s.link.channel
+	ch.Mark = mark
 	_, err := s.ask(markSQL(mark, lockTimeout) + "; LISTEN " + sqltext.QuoteIdent(mark))
 	// PostgreSQL 19 does not wake a backend for its own notification if another is about to.
-	for seen := 0; err == nil && !ch.Overflowed(); err = s.receive() {
-		if seen += len(carry.Before(ch.Received[seen:], mark)); seen < len(ch.Received) {
-			break
-		}
+	for err == nil && !ch.Marked {
+		err = s.receive()
 	}
 	return err
 }

@@ -13,8 +13,8 @@ type notification []byte
 
 const pidSize = 4
 
-func (n notification) channel() string {
-	name, _, _ := bytes.Cut(n[min(wire.HeaderLen+pidSize, len(n)):], []byte{0})
+func channelOf(body []byte) string {
+	name, _, _ := bytes.Cut(body[min(pidSize, len(body)):], []byte{0})
 	return string(name)
 }
 
@@ -41,28 +41,6 @@ func ReplaceSender(stream []byte, from, to uint32) {
 			binary.BigEndian.PutUint32(n[wire.HeaderLen:], to)
 		}
 	}
-}
-
-// Before returns a stream up to its first notification on a channel.
-func Before(stream []byte, channel string) []byte {
-	at := 0
-	for n := range notifications(stream) {
-		if n.channel() == channel {
-			break
-		}
-		at += len(n)
-	}
-	return stream[:at]
-}
-
-// AllOn reports whether each of a stream's notifications is on one of the channels.
-func AllOn(stream []byte, channels map[string]bool) bool {
-	for n := range notifications(stream) {
-		if !channels[n.channel()] {
-			return false
-		}
-	}
-	return true
 }
 
 // Without returns a stream less the notifications of another that ends at the same place.

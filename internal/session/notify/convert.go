@@ -24,7 +24,7 @@ const convertAhead = 128
 const textStart = wire.HeaderLen + pidLen
 
 func (n *notification) needsConversion(from, to string) bool {
-	return from != to && to != Unconverted && !sqltext.IsASCII(n.message[textStart:])
+	return n.stretch == nil && from != to && to != Unconverted && !sqltext.IsASCII(n.message[textStart:])
 }
 
 // convert returns the request that gives n in an encoding, which all clients of that encoding share.

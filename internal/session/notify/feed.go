@@ -25,11 +25,12 @@ type feedKey struct{ database, user, identity string }
 // every notification committed so far. That makes each answer a point in the stream: a subscriber gets what
 // follows the answer to its LISTEN, and Sync waits for any answer.
 type feed struct {
-	hub   *Hub
-	key   feedKey
-	stop  context.CancelFunc
-	kick  chan struct{} // there is something unsent
-	heard atomic.Bool   // the backend has sent something since the last pulse
+	hub    *Hub
+	key    feedKey
+	number uint64
+	stop   context.CancelFunc
+	kick   chan struct{} // there is something unsent
+	heard  atomic.Bool   // the backend has sent something since the last pulse
 
 	members  map[*Subscriber]struct{}
 	channels map[string]*channel
@@ -84,8 +85,9 @@ func (h *Hub) feed(login backend.Login) *feed {
 		return f
 	}
 	ctx, stop := context.WithCancel(h.ctx)
+	h.started++
 	f := &feed{
-		hub: h, key: key, stop: stop, kick: make(chan struct{}, 1),
+		hub: h, key: key, number: h.started, stop: stop, kick: make(chan struct{}, 1),
 		members: map[*Subscriber]struct{}{}, channels: map[string]*channel{},
 	}
 	h.feeds[key] = f

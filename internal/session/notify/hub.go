@@ -8,6 +8,7 @@
 package notify
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"sync"
@@ -21,9 +22,7 @@ import (
 )
 
 const (
-	// MaxClientBacklog bounds the bytes that wait for one client. It is generous, since a client inside a transaction
-	// takes nothing, and one transaction can send a large burst.
-	MaxClientBacklog = 32 << 20
+	maxClientBacklog = 4 << 20   // what follows goes to the spool
 	maxNodeBacklog   = 256 << 20 // a notification counts once, however many clients it waits for
 	maxChannels      = 10_000    // for each client; the server searches its list for each notification
 	referenceSize    = 8         // what a waiting notification costs each further client
@@ -38,7 +37,7 @@ type Hub struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	clientLimit, nodeLimit int // bytes of waiting notifications
+	clientLimit, nodeLimit int // bytes of waiting notifications in memory
 
 	received    prometheus.Counter
 	listeners   prometheus.Gauge
@@ -47,8 +46,10 @@ type Hub struct {
 	// mu guards what follows, and every feed and Subscriber. Release it with unlock.
 	mu      sync.Mutex
 	feeds   map[feedKey]*feed
-	count   uint64                   // of the notifications delivered
-	backlog int                      // bytes of waiting notifications
+	started uint64 // of the feeds
+	count   uint64 // of the notifications delivered
+	backlog int    // bytes of waiting notifications in memory
+	spool   spool
 	behind  map[*Subscriber]struct{} // those for whom any wait
 	waking  []*Subscriber            // to be woken once mu is free
 }
@@ -57,7 +58,8 @@ type Hub struct {
 func New(p *pool.Pool, reg prometheus.Registerer, log *slog.Logger) *Hub {
 	metrics := promauto.With(reg)
 	h := &Hub{
-		pool: p, log: log, clientLimit: MaxClientBacklog, nodeLimit: maxNodeBacklog,
+		pool: p, log: log, clientLimit: maxClientBacklog, nodeLimit: maxNodeBacklog,
+		spool: spool{folder: backend.StateFolder(), segmentSize: segmentSize, diskLimit: maxOnDisk},
 		feeds: map[feedKey]*feed{}, behind: map[*Subscriber]struct{}{},
 		received: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "pgcarpool_notifications_total", Help: "Notifications received on shared backends.",
@@ -108,6 +110,14 @@ type notification struct {
 	conversions map[string]*request // by client_encoding
 
 	sender *Subscriber // if that has claimed it
+
+	stretch *stretch // if set, this has only a number, below which the stretch has none
+}
+
+// parse takes a whole NotificationResponse.
+func parse(message []byte) (_ *notification, ok bool) {
+	name, _, ok := bytes.Cut(message[min(textStart, len(message)):], []byte{0})
+	return &notification{message: message, channel: name}, ok
 }
 
 // deliver queues n for each of the subscribers.

@@ -1,7 +1,6 @@
 package notify
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -105,16 +104,16 @@ func (f *feed) read(conn *backend.Conn) error {
 }
 
 func (f *feed) receive(body []byte) error {
-	message := wire.Append(make([]byte, 0, wire.HeaderLen+len(body)), wire.MsgNotificationResponse, body)
-	name, _, ok := bytes.Cut(message[min(textStart, len(message)):], []byte{0})
+	n, ok := parse(wire.Append(make([]byte, 0, wire.HeaderLen+len(body)), wire.MsgNotificationResponse, body))
 	if !ok {
 		return wire.ErrMalformed
 	}
 	f.hub.received.Inc()
 	f.hub.mu.Lock()
 	defer f.hub.unlock()
-	if c := f.channels[string(name)]; c != nil {
-		f.hub.deliver(&notification{message: message, channel: name}, c.active)
+	if c := f.channels[string(n.channel)]; c != nil {
+		f.hub.deliver(n, c.active)
+		f.hub.awaitDisk()
 	}
 	return nil
 }

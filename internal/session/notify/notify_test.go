@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -39,6 +40,7 @@ func eachSite(t *testing.T, test func(t *testing.T, s site)) {
 		harness.Must(t, err)
 		t.Cleanup(p.Close)
 		hub := New(p, prometheus.NewRegistry(), log)
+		hub.spool.folder = t.TempDir()
 		t.Cleanup(hub.Close)
 		test(t, site{hub, db, db.Dial(t)})
 	})
@@ -187,8 +189,9 @@ func TestBurstReachesEveryoneInOrderWhileOthersComeAndGo(t *testing.T) {
 
 func TestOnlyTheClientThatFallsBehindIsDropped(t *testing.T) {
 	for name, limit := range map[string]func(*Hub){
-		"client limit": func(h *Hub) { h.clientLimit = 10_000 },
-		"node limit":   func(h *Hub) { h.nodeLimit = 10_000 },
+		"disk limit": func(h *Hub) { h.nodeLimit, h.spool.segmentSize, h.spool.diskLimit = 10_000, 2000, 2000 },
+		"no disk":    func(h *Hub) { h.nodeLimit, h.spool.segmentSize, h.spool.folder = 10_000, 2000, os.DevNull },
+		"node limit": func(h *Hub) { h.nodeLimit = 10_000 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSite(t, func(t *testing.T, s site) {

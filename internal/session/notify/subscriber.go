@@ -28,6 +28,7 @@ type Subscriber struct {
 	queue    []*notification
 	due      uint64      // the number of the last notification that Take waits for
 	backlog  int         // bytes in queue
+	mark     string      // the latest channel for SyncTo, which is in no stretch
 	lost     *wire.Error // set once notifications have been missed
 	claimed  uint32      // the backend whose notifications are the client's own
 	pid      uint32      // which they get
@@ -41,6 +42,9 @@ func (s *Subscriber) Listen(ctx context.Context, channels ...string) error {
 
 // ListenForMark is Listen for the channel that SyncTo waits on, which does not count as one of the client's.
 func (s *Subscriber) ListenForMark(ctx context.Context, mark string) error {
+	s.hub.mu.Lock()
+	s.mark = mark
+	s.hub.unlock()
 	return s.listen(ctx, []string{mark}, maxChannels+1)
 }
 
@@ -93,7 +97,7 @@ func (s *Subscriber) Unlisten(channels ...string) {
 		s.unlisten(name)
 	}
 	if s.lost == nil {
-		s.drop(func(n *notification) bool { return s.channels[string(n.channel)] == 0 })
+		s.drop(func(_ uint64, channel string) bool { return s.channels[channel] == 0 })
 	}
 }
 
@@ -162,7 +166,7 @@ func (s *Subscriber) SyncTo(ctx context.Context, mark string, kept map[string]bo
 	for s.lost == nil {
 		if at := slices.IndexFunc(s.queue, func(n *notification) bool { return string(n.channel) == mark }); at >= 0 {
 			s.due = s.queue[at].number
-			s.drop(func(n *notification) bool { return n.number <= s.due && !kept[string(n.channel)] })
+			s.drop(func(number uint64, channel string) bool { return number <= s.due && !kept[channel] })
 			return nil
 		}
 		if err := s.await(ctx, s.feed.sync()); err != nil {
@@ -211,9 +215,13 @@ func (s *Subscriber) Take(ctx context.Context, dst []byte, encoding string) ([]b
 	s.hub.mu.Lock()
 	defer s.hub.unlock()
 	for limit, due := len(dst)+takeSize, s.hasDue(); len(s.queue) > 0; {
-		if len(dst) >= limit || due != s.hasDue() {
+		packed := s.queue[0].stretch != nil
+		if len(dst) >= limit || due != s.hasDue() || packed && len(dst)+unpackSize > limit {
 			s.hub.waking = append(s.hub.waking, s)
 			return dst, nil
+		} else if packed {
+			s.unpack()
+			continue
 		}
 		var awaited *request
 		if dst, awaited = s.appendNext(dst, encoding); awaited == nil {
@@ -244,7 +252,18 @@ func (s *Subscriber) push(n *notification) {
 		h.behind[s] = struct{}{}
 		h.waking = append(h.waking, s)
 	}
-	if s.claimed != 0 && binary.BigEndian.Uint32(n.message[wire.HeaderLen:]) == s.claimed {
+	if (s.backlog > h.clientLimit || len(s.queue) > 0 && h.backlog > h.nodeLimit/4) && string(n.channel) != s.mark {
+		s.pushStretch(n)
+	} else {
+		s.hold(n, s.claimed)
+		s.queue = append(s.queue, n)
+	}
+}
+
+// hold accounts for a notification that enters the queue.
+func (s *Subscriber) hold(n *notification, claimed uint32) {
+	h := s.hub
+	if claimed != 0 && binary.BigEndian.Uint32(n.message[wire.HeaderLen:]) == claimed {
 		n.sender = s
 	}
 	n.waiting++
@@ -252,30 +271,33 @@ func (s *Subscriber) push(n *notification) {
 		h.backlog += len(n.message)
 	}
 	h.backlog += referenceSize
-	s.queue = append(s.queue, n)
 	s.backlog += len(n.message)
-	if s.backlog > h.clientLimit {
-		s.overflow()
-	}
 }
 
 // release accounts for a notification that has left the queue.
 func (s *Subscriber) release(n *notification) {
 	h := s.hub
-	n.waiting--
-	if n.waiting == 0 {
-		h.backlog -= len(n.message)
+	if n.stretch != nil {
+		s.releaseStretch(n.stretch)
+	} else {
+		if n.waiting--; n.waiting == 0 {
+			h.backlog -= len(n.message)
+		}
+		h.backlog -= referenceSize
+		s.backlog -= len(n.message)
 	}
-	h.backlog -= referenceSize
-	s.backlog -= len(n.message)
 	if s.backlog == 0 {
 		delete(h.behind, s)
 	}
 }
 
-func (s *Subscriber) drop(unwanted func(*notification) bool) {
+func (s *Subscriber) drop(unwanted func(number uint64, channel string) bool) {
 	s.queue = slices.DeleteFunc(s.queue, func(n *notification) bool {
-		if !unwanted(n) {
+		if st := n.stretch; st != nil {
+			if maps.DeleteFunc(st.since, func(channel string, first uint64) bool { return unwanted(first, channel) }); len(st.since) > 0 {
+				return false
+			}
+		} else if !unwanted(n.number, string(n.channel)) {
 			return false
 		}
 		s.release(n)

@@ -27,12 +27,15 @@ type register string
 var errOutdated = fmt.Errorf("this node had left it for another before its restart; if it is the primary after all, %w", ErrNeedsPause)
 
 // KeepRegister must come before the first dial.
-func (u *Upstream) KeepRegister() {
+func (u *Upstream) KeepRegister() { u.register = register(StateFolder()) }
+
+// StateFolder returns where a node keeps its files.
+func StateFolder() string {
 	base := os.Getenv("XDG_STATE_HOME")
 	if base == "" {
 		base = conninfo.InHome(".local/state")
 	}
-	u.register = register(filepath.Join(base, "pgcarpool"))
+	return filepath.Join(base, "pgcarpool")
 }
 
 func (r register) path(system string) string {
