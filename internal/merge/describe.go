@@ -48,6 +48,24 @@ func (c *Client) Describe(sql []byte, declared []uint32, proof Proof, inPause fu
 	}
 }
 
+// CouldMerge is CouldHaveMerged for a write that has not been offered. It is false only if the text or its study rules that out.
+func (c *Client) CouldMerge(sql []byte, declared []uint32, simple, awaitsStudy bool) bool {
+	defer c.release()
+	r := &Request{SQL: sql, Params: declared}
+	if !simple {
+		r.Bind = &noParams
+	}
+	c.waiter.begin(c.engine.now(), c.engine.config.Limits.StudyWait)
+	c.waiter.noBlock = !awaitsStudy
+	defer func() { c.waiter.noBlock = false }()
+	t, err := c.findTemplate(r)
+	if err != nil {
+		return sqltext.HasParts(err)
+	}
+	_, v, _ := c.choose(t)
+	return v == nil || v.shape != nil
+}
+
 // confirm waits for a check of v's table that began after asked. It returns nil if v still held then.
 func (c *Client) confirm(t *template, v *verdict, asked time.Duration) (stop *Result) {
 	for v.shape.table.Verified() < asked {

@@ -67,6 +67,7 @@ const (
 	KeepsStyle                                   // has KeepsTypes, and a body in a domain's check may mean something else under other settings or another role
 	Lowers                                       // has Relaxes, and may give synchronous_commit a level that is not durable
 	TimesStatement                               // calls statement_timestamp()
+	KnowsPID                                     // calls pg_backend_pid()
 
 	escapes   // turns standard_conforming_strings off
 	miscounts // may count a row for which nothing is logged

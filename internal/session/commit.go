@@ -47,7 +47,7 @@ type durability struct {
 	temporary   bool // the client has temporary objects, whose definitions no proof sees
 	detached    bool // a transaction may have been prepared, which puts what it has made out of sight
 	onlyRead    bool // the server has shown, behind the last statement, that no table is locked for writing
-	mergeable   bool // the request is not known never to merge, so its counts are promised what a flush's are
+	mergeable   bool // one of the statements is not known never to merge, so its counts are promised what a flush's are
 	interrupted bool // a commit has stopped waiting for its standby, or a barrier has failed
 	completed   bool // the last reply for the client has ended a statement
 }
@@ -59,7 +59,7 @@ func (l *link) nothingCommits() bool { return l.commit != commitsEarly && l.comm
 func (s *session) noteAdmitted(st *prepared.Statement) error {
 	l := s.link
 	autocommit := s.tx == wire.TxIdle && !l.block.opens() && (st == nil || !st.Summary.Opens)
-	l.temporary, l.mergeable = s.holds&carry.Temporary != 0, autocommit && s.holds == 0 && (!s.offered || s.merger.CouldHaveMerged())
+	l.temporary, l.mergeable = s.holds&carry.Temporary != 0, l.mergeable || autocommit && s.holds == 0 && s.couldMerge(st)
 	commits := autocommit || st != nil && st.Summary.Has(classify.Commit)
 	switch l.onlyRead = false; {
 	case !l.nothingCommits():
@@ -70,6 +70,23 @@ func (s *session) noteAdmitted(st *prepared.Statement) error {
 		l.ticket = barrier.TicketFor(l.conn)
 	}
 	return nil
+}
+
+// couldMerge reports whether a statement in autocommit is not known never to merge.
+func (s *session) couldMerge(st *prepared.Statement) bool {
+	if s.offered {
+		return s.merger.CouldHaveMerged()
+	}
+	if st == nil || !st.Summary.Writes {
+		return false
+	}
+	l := s.link
+	if !s.asciiSafe || !barrier.MarksMatter(l.conn) { // its text cannot be read, or a barrier waits for no standby
+		return true
+	}
+	away := s.m.barrier.StandbyAway(l.conn)
+	l.caughtUp = l.caughtUp || away // a cancel may find the backend idle
+	return s.merger.CouldMerge(st.SQL, st.Params(), st == &s.query, away)
 }
 
 // hearBackend follows a wait. A loss meanwhile must show before the next message is sent, which would make that uncertain.

@@ -5,8 +5,8 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
@@ -81,6 +81,8 @@ func (s *session) takeDraws(row []string) {
 	switch {
 	case len(texts) == 1:
 		l.draws = drewNothing
+	case len(s.otherReaders()) > 0 && carry.HasUnreadable([][]string{texts}):
+		l.draws = drawsUnread
 	case len(texts) == 2 || sources == 1 && lastval != "":
 		s.sequences.Absorb([][]string{texts})
 		l.draws = drawsRead
@@ -90,14 +92,16 @@ func (s *session) takeDraws(row []string) {
 }
 
 // probeSequences reads the drawn values. If DDL has locked a sequence, the backend keeps the values under a pin. That takes
-// a spare one, unless the client has surely drawn from that sequence.
+// a spare one, unless the client has surely drawn from that sequence. Then it is due even past the cap.
 func (s *session) probeSequences() error {
 	l := s.link
 	s.m.metrics.probes.sequences.Inc()
 	d := s.narrowDraws()
 	rows, err := s.askDraws(d, carry.OnNamed)
 	if l.drawsLocked && !s.takeSparePin() {
-		rows, err = s.insistOnDrawn(d)
+		if rows, err = s.askDraws(d, carry.OnDrawn); l.drawsLocked {
+			s.lease.CountPastCap()
+		}
 	}
 	switch {
 	case l.drawsLocked:
@@ -105,10 +109,46 @@ func (s *session) probeSequences() error {
 		s.sequences = carry.Sequences{}
 		return nil
 	default:
-		s.sequences.Absorb(rows)
+		s.sequences.Absorb(s.readAsOthers(d, rows))
 		s.endDroppedDraw(d, true)
 	}
 	return err
+}
+
+// noteRolesTaken follows a transaction. A session keeps its last few roles, the latest first.
+func (s *session) noteRolesTaken() {
+	const most = 4
+	for _, role := range s.link.reach.Roles {
+		if role != plain.Unknown && role != noRole && !slices.Contains(s.roles, role) {
+			s.roles = slices.Insert(s.roles[:min(len(s.roles), most-1)], 0, role)
+		}
+	}
+}
+
+const noRole = "none"
+
+// otherReaders returns the roles that may read a value which the backend's present role may not.
+func (s *session) otherReaders() []string {
+	l := s.link
+	switched := func(name string) bool { return s.knows(name) || slices.Contains(l.reach.Settings, name) }
+	if switched(roleSetting) || switched(userSetting) || l.defaultRole != noRole {
+		return append([]string{noRole}, s.roles...)
+	}
+	return s.roles
+}
+
+// readAsOthers completes a probe's answer with what only those may read.
+func (s *session) readAsOthers(d carry.Draws, rows [][]string) [][]string {
+	for _, role := range s.otherReaders() {
+		if !carry.HasUnreadable(rows) {
+			break
+		}
+		as := "SET LOCAL exit_on_error = off; SET LOCAL SESSION AUTHORIZATION DEFAULT; SET LOCAL ROLE " + sqltext.QuoteIdent(role) + "; "
+		if more, err := s.runProbe(as, d, carry.OnDrawn); err == nil {
+			rows = carry.Complete(rows, more)
+		}
+	}
+	return rows
 }
 
 // lastvalSQL fails in the same words if nothing was drawn, and if the sequence is gone. Only the line of the server's source differs.
@@ -144,20 +184,17 @@ func undefinedAt(err error) string {
 	return asServerError(err).Field('L')
 }
 
-// insistOnDrawn waits briefly for a pin or for the lock's end, before it gives a value up.
-func (s *session) insistOnDrawn(d carry.Draws) ([][]string, error) {
-	for began := time.Now(); time.Since(began) < choreTimeout; time.Sleep(pause) {
-		if rows, err := s.askDraws(d, carry.OnDrawn); !s.link.drawsLocked || s.lease.Count(atOnce()) == nil {
-			return rows, err
-		}
-	}
-	return s.askDraws(d, carry.OnNone)
+func (s *session) askDraws(d carry.Draws, insists carry.Insistence) ([][]string, error) {
+	rows, err := s.runProbe("", d, insists)
+	s.link.drawsLocked = wire.HasCode(err, wire.CodeLockTimeout)
+	return rows, err
 }
 
-func (s *session) askDraws(d carry.Draws, insists carry.Insistence) (all [][]string, err error) {
+// runProbe runs each part of a probe behind some commands.
+func (s *session) runProbe(ahead string, d carry.Draws, insists carry.Insistence) (all [][]string, err error) {
 	for _, part := range s.sequences.ProbeSQL(d, insists) {
-		rows, err := s.ask("SET LOCAL statement_timeout = 0; " + part)
-		if all, s.link.drawsLocked = append(all, rows...), wire.HasCode(err, wire.CodeLockTimeout); err != nil {
+		rows, err := s.ask("SET LOCAL statement_timeout = 0; " + ahead + part)
+		if all = append(all, rows...); err != nil {
 			return all, err
 		}
 	}

@@ -164,6 +164,7 @@ func (s *session) receive() error {
 	o := l.ops.Head()
 	if length > chunk && slices.Contains(streamed, typ) && o != nil && !o.hidden {
 		l.noteReply(o, typ, nil)
+		s.seekPID(typ, nil)
 		return s.stream(length)
 	} else if length > maxWhole && (typ == wire.MsgNoticeResponse || typ == wire.MsgErrorResponse) {
 		return s.receiveLongReport(o)
@@ -182,6 +183,8 @@ func (s *session) handle(o *op, typ byte, body []byte) error {
 	l := s.link
 	if o != nil && (o.scrubs || o.asked && o.typ == wire.MsgSync) {
 		s.lease.Observe(typ, body)
+	} else if o != nil && !o.hidden {
+		s.seekPID(typ, body)
 	}
 	switch typ {
 	case wire.MsgParameterStatus: // the backend has recorded it

@@ -100,6 +100,7 @@ func (s *session) collect() error {
 		return errBackendLost
 	}
 	s.noteForeignNames()
+	s.noteRolesTaken()
 	if s.holds&carry.Temporary != 0 { // no proof sees a temporary sequence
 		r.Kinds |= plain.Draws | plain.DrawsAny
 	}

@@ -64,6 +64,7 @@ type session struct {
 	environment
 	statements prepared.Statements
 	sequences  carry.Sequences
+	roles      []string           // that it has lately taken, and that may read its values
 	listener   *notify.Subscriber // nil until the first LISTEN
 	shownPID   uint32             // what its last SELECT of pg_backend_pid() gave
 	catalog    *database

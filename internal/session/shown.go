@@ -2,14 +2,19 @@ package session
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // A client that has learnt its backend's process ID keeps that backend while there are plenty, so that the ID names its work.
@@ -21,12 +26,43 @@ const maxLearnt = 16
 // noteShownPID follows a statement that is about to run.
 func (s *session) noteShownPID(summary *classify.Summary) {
 	if summary.ShowsPID {
-		s.shownPID, s.link.shown = s.link.conn.PID, true
-		s.m.mu.Lock()
-		defer s.m.mu.Unlock()
-		if !slices.Contains(s.learnt, s.shownPID) {
-			s.learnt = append(s.learnt[:min(len(s.learnt), maxLearnt-1)], s.shownPID)
-		}
+		s.shownPID = s.link.conn.PID
+		s.learnPID()
+	}
+}
+
+// seekPID takes a reply for the client, whose body is nil if it is too long to be held. An expression or stored code may have put the ID there.
+func (s *session) seekPID(typ byte, body []byte) {
+	if l := s.link; l.reach.Kinds.Has(plain.KnowsPID) && !l.shown && mayHold(typ, body, l.conn.PID) {
+		s.learnPID()
+	}
+}
+
+// mayHold reports whether a reply may have a number, as text or in binary.
+func mayHold(typ byte, body []byte, n uint32) bool {
+	values := []string{string(body)}
+	switch typ {
+	case wire.MsgDataRow:
+		values, _ = backend.TextRow(body)
+	case wire.MsgCopyData, wire.MsgFunctionCallResponse, wire.MsgNoticeResponse, wire.MsgErrorResponse:
+	default:
+		return false
+	}
+	digits, raw := strconv.FormatUint(uint64(n), 10), string(binary.BigEndian.AppendUint32(nil, n))
+	return body == nil || slices.ContainsFunc(values, func(value string) bool {
+		return strings.Contains(value, raw) || strings.Contains(value, digits) && slices.Contains(strings.FieldsFunc(value, isNoDigit), digits)
+	})
+}
+
+func isNoDigit(r rune) bool { return r < '0' || r > '9' }
+
+func (s *session) learnPID() {
+	pid := s.link.conn.PID
+	s.link.shown = true
+	s.m.mu.Lock()
+	defer s.m.mu.Unlock()
+	if !slices.Contains(s.learnt, pid) {
+		s.learnt = append(s.learnt[:min(len(s.learnt), maxLearnt-1)], pid)
 	}
 }
 

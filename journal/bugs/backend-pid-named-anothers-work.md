@@ -30,7 +30,12 @@ It then found four more:
 | `wrong-first-backend-pid-names-nobody-once-its-client-asks-again` | A session keeps its first 15 IDs and its last |
 | `wrong-terminate-by-a-backend-pid-succeeds-and-its-client-lives-on` | After 57P01 the client ends if the server has gone on |
 
-**Still open.** A node cannot keep a process for each of more clients than it has backends, so on a busy one the first fix is all there is: `wrong-backend-pid-names-no-process-on-a-busy-node`.
-An ID from an expression, `RETURNING`, stored code or `pg_stat_activity` is not followed: `wrong-cancel-by-a-computed-backend-pid-hits-another-client`. The proof could mark code that calls the function, but audit triggers do, and each of their transactions would pay the cost above (judged on paper).
+**Third fix.** An ID from an expression, `RETURNING`, a view or a function was not followed: `wrong-cancel-by-a-computed-backend-pid-hits-another-client`.
+The proof now marks a transaction that may call the function, and the node looks for the number in that one's rows, notices and errors, as text or in binary. A row of over 32 KiB counts as having it.
+So an audit trigger that only stores the ID costs nothing, and `RETURNING *` of a column with the ID costs what a plain call does.
 
-**Tests.** The cases, `hang-clients-that-know-their-process-ids-keep-others-out` and `TestLearnedProcessIDNamesItsClientAlone`.
+**Still open.** A node cannot keep a process for each of more clients than it has backends, so on a busy one the first fix is all there is: `wrong-backend-pid-names-no-process-on-a-busy-node`.
+An ID that is only stored, or is read from `pg_stat_activity`, is not followed: `wrong-cancel-by-a-stored-backend-pid-hits-another-client`. Closing the backend behind each such call was built and undone (the table above),
+and would still miss the view: its reader may be a direct connection.
+
+**Tests.** The cases, `hang-clients-that-know-their-process-ids-keep-others-out`, `TestLearnedProcessIDNamesItsClientAlone` and `TestComputedProcessIDNamesNoOtherClient`.

@@ -12,4 +12,4 @@
 
 **Test:** That case.
 
-**Caused by this fix, and open** (`hang-asyncpg-poll-of-an-empty-queue-waits-for-an-absent-standby`, found by a model that read it)**:** asyncpg's first use of an update that can never merge waits too. The loss was worse, so the fix stays. Left to try: asking the engine about a text that it was not offered.
+**Caused by this fix:** [updates that can never merge waited too](poll-waited-for-an-absent-standby.md).

@@ -1,12 +1,22 @@
-# `currval()` is forgotten after a draw without the right
+# `currval()` was forgotten after a draw without the right
 
-**Open.** Case: `wrong-currval-is-forgotten-after-a-draw-without-the-right`. Found by a model that checked the manual's stated limits.
+**Partly open.** Case: `wrong-currval-is-forgotten-after-a-draw-without-the-right`. Found by a model that checked the manual's stated limits.
 
-**How it shows.** A client inserts under a role that may not read the identity's sequence. Back in its own role, it gets 55000.
+**How it showed.** A client inserted under a role that may not read the identity's sequence. Back in its own role, it got 55000.
+So did one whose login has none of its local role's rights, as PostgREST's has not.
 
-**Cause.** The value is read back under that role.
+**Cause.** The value was read back under the role that the transaction ended in.
 
-**Tried.** Repeating the probe as the login made the case right. The same insert in autocommit still failed, since it merges, and a flush has the role too.
-And each transaction that inserts under a local role, as PostgREST's do, would pay two probes. It was not kept.
+**Fix.** What that role may not read is asked for again as the login, and as each of the last four roles that the session has taken.
+That also keeps a sweep from forgetting an older value only because the present role may not read it.
 
-**Left to try.** The flush would have to change its role to read the value, or such inserts stop merging.
+**Cost.** Up to five more probes for a transaction that leaves such a value, and only for a client that has taken a role.
+
+**Test.** The case, `TestValueThatOnlyALocalRoleMayReadFollowsItsClient`, and "a value that only the login may read" in sequences.txt.
+
+**Open.** A merged insert: `wrong-currval-is-forgotten-after-a-merged-draw-without-the-right`. A flush has the role, and draws for many rows before anything else can run.
+
+| Way | Why not |
+|---|---|
+| Such inserts pass through | An identity needs no grant, so that is the usual state of a role that was only granted its tables. None of its inserts would merge |
+| Return the identity's column in place of `currval` | Not built. It needs `SELECT` on the table, no policy, no trigger and no conflict clause, in each of a flush's encodings. It is left to try, for that part |

@@ -12,4 +12,4 @@ Cases: `hang-client-that-a-migration-waited-for-stalls-behind-it`, `hang-migrati
 
 **Not taken.** Asking only for sequences whose pages the backend has read. The server may zero those counts between the commit and the probe, and a missed draw would leave an old value.
 
-**Test.** `TestLockedSequenceIsForgottenWhenPinsAreScarce` in test/sessions, and the cases.
+**Test.** `TestLockedSequenceKeepsItsValueWhenPinsAreScarce` in test/sessions, and the cases.

@@ -1,13 +1,13 @@
 # Drawn values were forgotten past the cap on pins
 
-Case: `wrong-commits-past-the-pin-cap-lose-lastval-beside-a-migration`. Found by a model testing [a fix](locked-sequence-cost-values-and-pins.md).
+Cases: `wrong-commits-past-the-pin-cap-lose-lastval-beside-a-migration` and `wrong-commits-past-the-pin-cap-lose-lastval-to-a-long-migration`. Found by models testing [a fix](locked-sequence-cost-values-and-pins.md).
 
-**How it showed.** Clients that got no pin lost `lastval()` to a migration of 0.3 s.
+**How it showed.** Clients that got no pin lost `lastval()` to a migration that locked their sequence at their commit.
 
-**Cause.** They gave up at once.
+**Cause.** They gave the value up: at once, and after a first fix in 5 s.
 
-**Fix.** They try for a pin or for the value for 5 s.
+**Fix.** A backend that shows a draw from the locked sequence is pinned even past the cap, until the lock has gone. The wait of 5 s is deleted.
 
-**Cost.** Their commit's answer waits that long. After it the value is still forgotten.
+**Cost.** Each transaction that had drawn when the migration came keeps its backend for as long as that lasts. If those are all the backends, other clients wait.
 
-**Test.** The case, in test/known/fixed.
+**Test.** The cases, and `TestLockedSequenceKeepsItsValueWhenPinsAreScarce`, which used to demand 55000.

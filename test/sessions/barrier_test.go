@@ -68,3 +68,25 @@ func TestLowSettingsCostABarrierOnlyWhereTheyMatter(t *testing.T) {
 		}
 	})
 }
+
+// A pipeline with a read in it is not offered to the merge engine.
+func TestUnofferedCountOfZeroWaitsOnlyIfItCouldMerge(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := stageWithoutStandby(t, install)
+		s.behind.Exec(t, "CREATE TABLE jobs (k int PRIMARY KEY, v int)")
+		const byKey, byRange = "P - DELETE FROM jobs WHERE k = 7 | B | E", "P - DELETE FROM jobs WHERE k > 7 | B | E"
+		const poll = "P - UPDATE jobs SET v = 8 WHERE k = (SELECT k FROM jobs WHERE k > 7 LIMIT 1 FOR UPDATE SKIP LOCKED) | B | E"
+		unoffered := func(messages string) harness.Step { return parseMessages(t, "P - SELECT 2 | B | E | "+messages+" | S") }
+		for _, messages := range []string{byKey, byKey + " | " + byRange, byKey + " | P - SELECT 2 | B | E"} {
+			if replies := s.cancelWaits(t, s.proxied.Dial(t), unoffered(messages)); replies.Code() != "08007" {
+				t.Errorf("%s:\n%v", messages, replies)
+			}
+		}
+		for _, messages := range []string{byRange, poll} {
+			if replies := s.cancelWaits(t, s.proxied.Dial(t), unoffered(messages)); replies.Failed() {
+				t.Errorf("%s:\n%v", messages, replies)
+			}
+		}
+	})
+}

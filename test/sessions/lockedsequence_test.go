@@ -63,7 +63,7 @@ func TestLockOnAnotherSequenceHoldsNobodyUp(t *testing.T) {
 	})
 }
 
-func TestLockedSequenceIsForgottenWhenPinsAreScarce(t *testing.T) {
+func TestLockedSequenceKeepsItsValueWhenPinsAreScarce(t *testing.T) {
 	eachQuietStage(t, []string{"--backend-wait", "10m"}, func(t *testing.T, s *stage) {
 		c, migration := s.proxied.Dial(t), s.behind.Dial(t)
 		c.MustQuery(t, "SELECT nextval('spare')")
@@ -74,9 +74,11 @@ func TestLockedSequenceIsForgottenWhenPinsAreScarce(t *testing.T) {
 		c.MustQuery(t, "COMMIT")
 		c.MustQuery(t, "TABLE keyless")
 		migration.Receive()
+		s.awaitPins(t, pinnedBackends+1)
 		migration.MustQuery(t, "COMMIT")
-		expectEnding(t, c.Query("SELECT currval('spare')"), undrawn, "I")
-		expectEnding(t, c.Query(readLastval), undrawn, "I")
+		s.awaitPins(t, pinnedBackends)
+		expectValues(t, c, "SELECT currval('spare')", "101")
+		expectValues(t, c, readLastval, "101")
 		expectValues(t, c, "SELECT currval('child_id_seq')", "1")
 	})
 }

@@ -135,3 +135,16 @@ func TestCommitUnderARoleThatMayNotSeeLocks(t *testing.T) {
 		expectValues(t, c, "TABLE history", "1")
 	})
 }
+
+// The login has none of its roles' rights, as PostgREST's has not.
+func TestValueThatOnlyALocalRoleMayReadFollowsItsClient(t *testing.T) {
+	eachLoneNode(t, func(t *testing.T, s *stage, pg *harness.Postgres) {
+		pg.Admin().Exec(t, "CREATE ROLE gate LOGIN NOINHERIT IN ROLE other")
+		c := s.proxied.As("gate", "").Dial(t)
+		for _, value := range []string{"100", "101"} {
+			c.MustQuery(t, "BEGIN; SELECT set_config('role', 'other', true); SELECT nextval('spare'); COMMIT")
+			expectEnding(t, c.Query("SELECT currval('spare')"), "42501", "I")
+			expectValues(t, c, "BEGIN; SET LOCAL ROLE other; SELECT currval('spare'); SELECT lastval(); COMMIT", value, value)
+		}
+	})
+}

@@ -141,3 +141,28 @@ func TestLearnedProcessIDNamesItsClientAlone(t *testing.T) {
 		}
 	})
 }
+
+func TestComputedProcessIDNamesNoOtherClient(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := quietStage(t, harness.Shared(t, install), fewBackends...)
+		s.behind.Exec(t, `CREATE TABLE asked (n int DEFAULT pg_backend_pid()); CREATE VIEW own AS SELECT pg_backend_pid();
+			CREATE FUNCTION tag() RETURNS text LANGUAGE sql AS $$SELECT 'worker ' || pg_backend_pid()$$;
+			CREATE PROCEDURE announce() LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'worker %', pg_backend_pid(); END$$`)
+		takeAllPins(t, s) // so the backend must close
+		for _, ask := range []string{
+			"Q SELECT CAST(pg_backend_pid() AS text)", "Q INSERT INTO asked DEFAULT VALUES RETURNING n", "P - TABLE own | B | E | S", "Q SELECT tag()",
+			"Q CALL announce()", "Q COPY (TABLE own) TO STDOUT", "Q COPY (TABLE own) TO STDOUT (FORMAT binary)", "Q SELECT tag(), repeat('a', 100000)",
+			"Q SELECT tag()::int", "Q DECLARE c CURSOR FOR TABLE own; FETCH c",
+		} {
+			c := s.proxied.Dial(t)
+			c.MustQuery(t, "BEGIN; SELECT 2 AS watched")
+			pid := s.behind.Value(t, "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND query LIKE '%watched' AND state = 'idle in transaction'")
+			c.Do(parseMessages(t, ask))
+			c.MustQuery(t, "COMMIT")
+			harness.Eventually(t, "the end of the backend that was named by "+ask, func() bool {
+				return s.behind.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE pid = "+pid) == "0"
+			})
+		}
+	})
+}

@@ -18,9 +18,9 @@ const cautiousProbe = `DO $$DECLARE s pg_catalog.oid := pg_catalog.length(pg_cat
 PERFORM ` + survivesErrors + `;
 %s END$$`
 
-// lastvalBlock takes what to do if lastval's sequence is locked.
-const lastvalBlock = `BEGIN RAISE INFO '0 %%', pg_catalog.lastval();
-EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN lock_not_available THEN %s;
+// lastvalBlock fails if lastval's sequence is locked.
+const lastvalBlock = `BEGIN RAISE INFO '0 %', pg_catalog.lastval();
+EXCEPTION WHEN insufficient_privilege THEN RAISE INFO '0'; WHEN lock_not_available THEN RAISE;
 WHEN object_not_in_prerequisite_state THEN s := NULL; END;
 `
 
@@ -95,16 +95,14 @@ type Insistence uint8
 const (
 	OnNamed Insistence = iota
 	OnDrawn            // those of which the backend still shows a draw
-	OnNone
 )
 
 // ProbeSQL returns the probe that works whatever was drawn, in parts that each need a transaction. It waits for no lock.
 func (q *Sequences) ProbeSQL(d Draws, insists Insistence) (parts []string) {
 	const fail, forget = "RAISE lock_not_available", "RAISE INFO '%', s"
 	const failIfRead = "IF pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(s), 0) THEN " + fail + "; END IF; "
-	lastLocked := [...]string{OnNamed: fail, OnDrawn: fail, OnNone: "RAISE INFO '0'"}[insists]
-	namedLocked := [...]string{OnNamed: fail, OnDrawn: failIfRead + forget, OnNone: forget}[insists]
-	body, named := fmt.Sprintf(lastvalBlock, lastLocked), d.Named
+	namedLocked := [...]string{OnNamed: fail, OnDrawn: failIfRead + forget}[insists]
+	body, named := lastvalBlock, d.Named
 	if d.Unnamed || len(named) > 1 {
 		body += fmt.Sprintf(currvalLoop, lastSQL, namedLocked)
 	}
@@ -167,6 +165,31 @@ func (q *Sequences) Absorb(rows [][]string) {
 			q.last = v
 		}
 	}
+}
+
+// HasUnreadable reports whether a probe's answer lacks a value.
+func HasUnreadable(rows [][]string) bool {
+	return slices.ContainsFunc(slices.Concat(rows...), func(text string) bool {
+		v, ok := parseValue(text)
+		return ok && !v.Readable
+	})
+}
+
+// Complete fills the gaps of a probe's answer from that of the same probe under another role. What that lacks was not drawn.
+func Complete(rows, others [][]string) [][]string {
+	byOID := map[uint32]string{}
+	for _, text := range slices.Concat(others...) {
+		if v, ok := parseValue(text); ok {
+			byOID[v.OID] = text
+		}
+	}
+	texts := slices.Concat(rows...)
+	for i, text := range texts {
+		if v, ok := parseValue(text); ok && !v.Readable {
+			texts[i] = byOID[v.OID]
+		}
+	}
+	return [][]string{texts}
 }
 
 func parseValue(text string) (v merge.SequenceValue, ok bool) {

@@ -37,7 +37,7 @@ func TestRepeatedProbesDoNotGrowWithTheSequences(t *testing.T) {
 		t.Errorf("the probes left %d values", len(q.current))
 	}
 	d.Narrow([]string{"t", "20000 20007"})
-	if parts := len(q.ProbeSQL(d, OnNone)); parts > 1 {
+	if parts := len(q.ProbeSQL(d, OnDrawn)); parts > 1 {
 		t.Errorf("a probe has %d parts", parts)
 	}
 }

@@ -16,6 +16,7 @@ type Backend interface {
 	Release()
 	Discard()
 	PinWait(ctx context.Context) error
+	PinPastCap()
 	Unpin()
 	Rest()
 	Rouse(ctx context.Context) error
@@ -94,6 +95,12 @@ func (l *Lease) Count(ctx context.Context) (err error) {
 		l.counted = err == nil
 	}
 	return err
+}
+
+// CountPastCap is Count for a pin that neither waits nor is refused.
+func (l *Lease) CountPastCap() {
+	l.backend.PinPastCap()
+	l.counted = true
 }
 
 // Counted reports whether the pool counts the backend as pinned.
