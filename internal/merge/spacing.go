@@ -186,8 +186,7 @@ func (p *place) endAttempt(stored, duplicate bool) (again bool) {
 	return again
 }
 
-// takePlaces puts the row in its series, for which all clients wait in one order. A unit has one, which it shares with those for just
-// the same keys. If it were in each row's, one delay would spread to all.
+// takePlaces puts the row in its series, for which all clients wait in one order.
 func (c *Client) takePlaces() {
 	r := &c.row
 	r.anyRow(func(each *row) bool {
@@ -201,21 +200,35 @@ func (c *Client) takePlaces() {
 		}
 		return false
 	})
-	slices.SortFunc(r.places, func(a, b *place) int { return cmp.Compare(a.key.rest, b.key.rest) })
+	slices.SortFunc(r.places, inOneOrder)
 	r.places = slices.CompactFunc(r.places, func(a, b *place) bool { return a.key == b.key })
-	if r.unit != nil && len(r.places) > 1 {
-		whole := r.places[0]
-		for _, p := range r.places[1:] {
-			if whole.key.rest += p.key.rest; p.grain != whole.grain {
-				whole.grain = 0
-			}
-		}
-		r.places = []*place{whole}
+	if r.unit != nil {
+		r.places = joinFine(r.places)
 	}
 	for _, p := range r.places {
 		p.join()
 	}
 	c.lastPlaces = r.places
+}
+
+func inOneOrder(a, b *place) int { return cmp.Compare(a.key.rest, b.key.rest) }
+
+// joinFine makes one of a unit's places whose grain may be a millisecond, which it then shares only with units for just the same keys.
+// Those are so short that ordinary waits hold rows, and one delay would spread to all series.
+func joinFine(places []*place) (left []*place) {
+	var whole *place
+	for _, p := range places {
+		switch {
+		case p.grain > time.Millisecond:
+			left = append(left, p)
+		case whole == nil:
+			whole, left = p, append(left, p)
+		default:
+			whole.key.rest, whole.grain = whole.key.rest+p.key.rest, min(whole.grain, p.grain)
+		}
+	}
+	slices.SortFunc(left, inOneOrder)
+	return left
 }
 
 // restedFor returns the time since a row of the client's was last held, or zero if none was. Under an unknown grain, its next row is apart from

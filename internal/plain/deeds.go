@@ -39,6 +39,7 @@ type deeds struct {
 	assigned      []string // the columns of a trigger's row
 	consulted     []string // likewise, or AllColumns
 	rowAssigned   bool     // that row may get a new value, or another name
+	assignments   []Assignment
 	feeds         []Feed
 	stores        *Stores
 	changes       []Change
@@ -204,6 +205,7 @@ func (p *program) noteStores(targets, source cursor) {
 		switch {
 		case p.isRow(name) && len(parts) > 1 && !slices.Contains(p.vars.labels, name):
 			include(&p.assigned, parts[1])
+			p.noteAssignment(parts[1], source, len(list) > 1)
 			p.feed(parts[1], source)
 		case p.isRow(name), len(parts) > 1 && slices.Contains(p.vars.labels, name):
 			p.rowAssigned = true

@@ -1,15 +1,25 @@
-# Some triggers hide a rounded key
+# Some triggers hid a rounded key
 
-**Found by:** a model that read the late fixes.
+Cases: `loss-trigger-that-also-makes-a-uuid-hides-its-rounded-key`, `loss-key-that-a-trigger-makes-of-the-time-alone-keeps-no-distance`, `loss-null-for-a-key-that-a-trigger-fills-with-a-time-keeps-no-distance`. Found by a model that read the late fixes.
 
-**How it showed:** Of three rows that came 2.3 s apart during a `PAUSE`, two got `INSERT 0 0`.
+**How it showed.** Of three rows that came 2.3 s apart during a `PAUSE`, two got `INSERT 0 0`.
 
-**Cause:** The planner has three exemptions, which keep ordinary tables with triggers from being spaced. Each is too wide.
+**Cause.** The planner knew only what a trigger does as a whole, and guessed which of its calls and reads belong to which column. It also took rows for unrelated if they differed in any value that reaches the key, although `lower()` or `left()` may make those equal.
 
-| Case | Exemption |
-|---|---|
-| `loss-trigger-that-also-makes-a-uuid-hides-its-rounded-key` | A column that a trigger with a random function sets counts as an ID |
-| `loss-key-that-a-trigger-makes-of-the-time-alone-keeps-no-distance` | A trigger that reads no other column makes no series |
-| `loss-null-for-a-key-that-a-trigger-fills-with-a-time-keeps-no-distance` | A NULL meets no other row |
+**Fix.** `plain` lists a trigger's assignments, each with the columns and functions behind it. Three rules follow, which fail closed.
 
-**Open,** with no attempt yet.
+- A column is an ID only if every assignment to it plainly has one, and so has its default. `random()` alone is none, since it may give one digit.
+- It has no time only if no assignment can give it one. A variable, a `CASE` or a replaced row can.
+- Only a value that is compared as it was sent, and has one spelling, surely tells rows apart. If a key has others, its rows are also in a second, wider series without those.
+
+We first meant to keep only the wider series. But a row is held only if it came a grain after the last of its series, so a wider one can hold fewer rows.
+
+A unit is now in each of its rows' series whose grain is known to be over a millisecond. So such units keep their distance if their keys only overlap, and from single rows.
+
+**Cost.** More tables are one series: those whose trigger reads the running clock and makes a key's ID through a variable or of `random()` alone, and those with a rounded time beside a computed part. After a stall, their rows that came over a millisecond apart get a commit each.
+
+**Left.** With a shorter or unknown grain, units in each row's series [stalled with no fault](rounded-keys-were-found-by-a-list.md). And under an unknown grain, a connection that was just held cannot be told from a client that never rests, which must lose its distance. Nothing new was built for either.
+
+**Tests.** The cases; `TestTriggersAndSpellingsHideNoRoundedKey`, all 19 of whose forms lost a row without the fix; `TestRowsWhoseTriggerMakesAnIDAreNotHeldApart`.
+
+The cases of this kind slept between two sends, so a busy node or server could still read both in one grain. They now wait until each write has been read, or directly answered, and sleep then.

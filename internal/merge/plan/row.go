@@ -30,6 +30,7 @@ type column struct {
 	timed  bool     // it depends on the time
 	coarse bool     // and may be the same for neighbouring rows
 
+	ownTime   bool // it was timed before any trigger
 	changed   bool // a trigger may change it
 	setToTime bool // SET gives it a value that depends on the time
 }
@@ -49,7 +50,7 @@ func (b *builder) buildRow() {
 	for i := range b.Table.Columns {
 		c := b.addColumn(i)
 		b.note(b.fill(c, given[c.Name]))
-		c.draws, b.draws = b.draws, nil
+		c.draws, b.draws, c.ownTime = b.draws, nil, c.timed
 		if c.listed {
 			b.plan.columns = append(b.plan.columns, listed{
 				name: sqltext.QuoteIdent(c.Name), sql: c.sql, drawn: c.drawn && c.given == nil, always: c.Identity == catalog.IdentityAlways,

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // TimedKey is a key in which only a rounded time may tell some new rows apart. It says when rows are sent, and never what is stored.
@@ -59,7 +60,7 @@ var (
 	inZone     = regexp.MustCompile(`(?i)^(\(? ?t at time zone (\$\d+|'[\w/]+')[\w:. "]*\)?|(pg_catalog ?\. ?)?timezone ?\([^()]*, ?t ?\))$`)
 	timeAsWord = strings.NewReplacer(rowTime, "t", runningClock, "t").Replace
 
-	randomMakers = append([]string{"random", "gen_random_bytes", "uuidv7", "uuid_generate_v1", "uuid_generate_v1mc"}, idMakers...)
+	randomMakers = append([]string{"gen_random_bytes", "uuidv7", "uuid_generate_v1", "uuid_generate_v1mc"}, idMakers...)
 )
 
 const runningClock = "pg_catalog.clock_timestamp()"
@@ -69,32 +70,52 @@ func (b *builder) buildTimedKeys() {
 		return
 	}
 	for i, key := range b.Table.Keys {
-		if timed, ok := b.timedKey(key); ok {
-			timed.Salt = b.Table.OID + uint32(i)<<24
+		timed, ok := b.timedKey(key)
+		if !ok {
+			continue
+		}
+		timed.Salt = b.Table.OID + uint32(i)<<24
+		b.plan.TimedKeys = append(b.plan.TimedKeys, timed)
+		// Rows may meet although they differ in a slot that the key computes with. The wider series alone would not do,
+		// since other rows that come close behind each other break it.
+		if sure := b.sureSlots(key); slices.ContainsFunc(timed.Rest, func(slot int) bool { return !slices.Contains(sure, slot) && !slices.Contains(timed.units, slot) }) {
+			timed.Rest = sure
 			b.plan.TimedKeys = append(b.plan.TimedKeys, timed)
 		}
 	}
+}
+
+// compares reports whether a key tests a column for equality as it is stored, and whether that is also as it was given.
+func (b *builder) compares(key catalog.Key, c *column) (asStored, asGiven bool) {
+	asStored = !key.Excludes && (key.Computed == nil || !key.Computed.MayRead(b.Table, c.Column))
+	return asStored, asStored && !c.changed && !b.partitionsGenerate()
+}
+
+// sureSlots returns those in which two rows cannot differ if they meet under a key.
+func (b *builder) sureSlots(key catalog.Key) (slots []int) {
+	for _, name := range b.inTableOrder(key.Columns) {
+		c := b.columns[name]
+		bare := c.direct || c.given != nil && c.given.Plain != nil
+		if _, asGiven := b.compares(key, c); asGiven && bare && (c.hasOneSpelling() || c.base.OID == pgtype.BoolOID || c.base.Labels != nil) {
+			slots = append(slots, c.slots...)
+		}
+	}
+	return slots
 }
 
 func (b *builder) timedKey(key catalog.Key) (timed TimedKey, ok bool) {
 	var grains []time.Duration
 	for _, name := range b.inTableOrder(key.Columns) {
 		c := b.columns[name]
-		asStored := !key.Excludes && (key.Computed == nil || !key.Computed.MayRead(b.Table, c.Column))
-		asGiven := asStored && !c.changed && !b.partitionsGenerate()
+		asStored, asGiven := b.compares(key, c)
 		if asStored && b.isID(c) || asGiven && c.keepsMicroseconds() {
 			return timed, false
 		}
-		if asGiven && c.direct && !key.NullsMeet {
+		if asGiven && c.direct && !key.NullsMeet || asStored && c.direct && b.getsID(c) {
 			timed.voids = append(timed.voids, c.slots...)
 		}
-		if len(key.Columns) == 1 && c.changed && !b.temporal(c.base.Type) {
-			if timed.Rest, timed.voids = b.consultedSlots(c), c.slots; timed.Rest == nil {
-				return timed, false
-			}
-		}
 		for _, from := range b.sourcesOf(c) {
-			timed.Rest = append(timed.Rest, from.slots...)
+			timed.Rest = append(timed.Rest, b.slotsBehind(from)...)
 			switch cut := truncation.FindStringSubmatch(timeAsWord(from.sql)); {
 			case !b.mayHoldTime(from), c.base.OID == pgtype.DateOID:
 			case cut != nil && !from.changed && cut[1] != "":
@@ -140,17 +161,6 @@ func (b *builder) sourcesOf(c *column) []*column {
 	})
 }
 
-// consultedSlots returns those that a trigger may make c's value of. Without them, all rows of the table would wait for each other.
-func (b *builder) consultedSlots(c *column) (slots []int) {
-	work := b.functionOf(b.assigner(Events(b.Insert), c.Name)).Work
-	for _, from := range b.row {
-		if work != nil && slices.Contains(work.Consulted, from.Name) {
-			slots = append(slots, from.slots...)
-		}
-	}
-	return slots
-}
-
 // partitionsGenerate reports whether a partition may compute a column otherwise than the table.
 func (b *builder) partitionsGenerate() bool {
 	return slices.ContainsFunc(b.Table.Expressions, func(own catalog.Expression) bool {
@@ -160,21 +170,47 @@ func (b *builder) partitionsGenerate() bool {
 	})
 }
 
+// mayHoldTime reports whether the time may reach a column. It does so for a generated one only through its sources.
 func (b *builder) mayHoldTime(c *column) bool {
-	return c.timed || b.leadsTo(runningClocks, c.asked) || c.changed && slices.ContainsFunc(b.triggers(), b.stamps)
+	own := func(c *column) bool { return c.ownTime || b.leadsTo(runningClocks, c.asked) }
+	if c.Generated || !c.changed || !c.timed && !slices.ContainsFunc(b.triggers(), b.stamps) {
+		return own(c)
+	}
+	return b.sharesCode || slices.ContainsFunc(b.ingredients(c), func(from *column) bool {
+		assignments, complete := b.assignmentsOf(from)
+		return own(from) || !complete || slices.ContainsFunc(assignments, func(a plain.Assignment) bool { return a.Vague || hasAny(a.Calls, runningClocks) })
+	})
 }
 
-// isID reports whether a column has a drawn or random part. Holding such rows back would only slow them.
+// isID reports whether a column surely has a drawn or random part. Holding such rows back would only slow them.
 func (b *builder) isID(c *column) bool {
-	makesIt := func(t *catalog.Trigger) bool {
-		work := b.functionOf(t).Work
-		return t.Before && callsAny(work, randomMakers) && c.changed && (len(c.slots) == 0 || len(work.Assigned) == 1)
+	if assignments, _ := b.assignmentsOf(c); assignments != nil {
+		return b.getsID(c) && (c.sql == "NULL" || b.startsAsID(c))
 	}
-	switch {
-	case len(c.draws) > 0:
-		return true
-	case b.temporal(c.base.Type):
-		return false
+	return b.startsAsID(c)
+}
+
+// startsAsID is isID before any trigger.
+func (b *builder) startsAsID(c *column) bool {
+	return len(c.draws) > 0 || !b.temporal(c.base.Type) && makesID(func(names ...string) bool { return b.leadsTo(names, c.asked) })
+}
+
+// getsID reports whether triggers assign IDs to a column, and nothing else.
+func (b *builder) getsID(c *column) bool {
+	assignments, _ := b.assignmentsOf(c)
+	isID := func(name string) bool {
+		return b.columns[name] != nil && !b.columns[name].changed && b.startsAsID(b.columns[name])
 	}
-	return b.leadsTo(randomMakers, c.asked) || slices.ContainsFunc(b.triggers(), makesIt)
+	return assignments != nil && !b.temporal(c.base.Type) && !slices.ContainsFunc(assignments, func(a plain.Assignment) bool {
+		return a.Vague || !makesID(func(names ...string) bool { return hasAny(a.Calls, names) }) && !slices.ContainsFunc(a.From, isID)
+	})
+}
+
+// makesID reports whether a value with some calls has many random bits, or a draw. random() alone may give just a digit or two.
+func makesID(callsAny func(names ...string) bool) bool {
+	return callsAny(randomMakers...) || callsAny("random") && callsAny("md5")
+}
+
+func hasAny(list, names []string) bool {
+	return slices.ContainsFunc(list, func(name string) bool { return slices.Contains(names, name) })
 }

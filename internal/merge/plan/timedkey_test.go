@@ -14,6 +14,9 @@ import (
 
 func TestGrainOfATimedKey(t *testing.T) {
 	const none, unknown = -1, 0
+	cutTo := func(unit string) func(*catalog.Table) {
+		return func(t *catalog.Table) { t.Expressions[0].Text = "date_trunc('" + unit + "'::text, now())" }
+	}
 	for name, test := range map[string]struct {
 		alter func(*catalog.Table)
 		grain time.Duration
@@ -21,6 +24,8 @@ func TestGrainOfATimedKey(t *testing.T) {
 		"microseconds":                          {func(*catalog.Table) {}, none},
 		"milliseconds":                          {coarse, time.Millisecond},
 		"seconds":                               {func(t *catalog.Table) { t.Columns[4].Modifier = 0 }, time.Second},
+		"cut to seconds":                        {cutTo("second"), time.Second},
+		"cut to hours":                          {cutTo("hour"), none},
 		"cut in some way":                       {func(t *catalog.Table) { t.Keys[1].Computed = &catalog.Expression{Reads: []int{5}} }, unknown},
 		"compared in some way":                  {func(t *catalog.Table) { t.Keys[1].Excludes = true }, unknown},
 		"beside a new ID":                       {func(t *catalog.Table) { coarse(t); t.Keys[1].Columns = []string{"id", "at"} }, none},

@@ -145,3 +145,46 @@ func (b *builder) vetAssigned(key []string) {
 		}
 	}
 }
+
+// assignmentsOf returns the places at which triggers change a column, and whether they do so in no other way.
+func (b *builder) assignmentsOf(c *column) (list []plain.Assignment, complete bool) {
+	complete = true
+	for _, t := range b.triggers() {
+		switch work := b.functionOf(t).Work; {
+		case !t.Before || !t.ForRow || !c.changed:
+		case work == nil:
+			complete = complete && !b.temporalOID(c.Type)
+		default:
+			complete = complete && !work.Has(plain.Replaces)
+			list = append(list, slices.DeleteFunc(slices.Clone(work.Assignments), func(a plain.Assignment) bool { return a.To != c.Name })...)
+		}
+	}
+	return list, complete
+}
+
+// ingredients returns c, and the columns of which triggers plainly make its value.
+func (b *builder) ingredients(c *column) []*column {
+	all := []*column{c}
+	for next := 0; next < len(all); next++ {
+		assignments, _ := b.assignmentsOf(all[next])
+		for _, from := range b.row {
+			if !slices.Contains(all, from) && slices.ContainsFunc(assignments, func(a plain.Assignment) bool { return slices.Contains(a.From, from.Name) }) {
+				all = append(all, from)
+			}
+		}
+	}
+	return all
+}
+
+// slotsBehind returns the slots of c's ingredients, and of all that its triggers consult if those are not all.
+func (b *builder) slotsBehind(c *column) (slots []int) {
+	assignments, complete := b.assignmentsOf(c)
+	vague, ingredients := !complete || slices.ContainsFunc(assignments, func(a plain.Assignment) bool { return a.Vague }), b.ingredients(c)
+	for _, from := range b.row {
+		consults := func(work *plain.Work) bool { return slices.Contains(work.Consulted, from.Name) }
+		if slices.Contains(ingredients, from) || vague && slices.ContainsFunc(b.works, consults) {
+			slots = append(slots, from.slots...)
+		}
+	}
+	return slots
+}

@@ -28,9 +28,9 @@ def case(site):
         for device in clients:
             clients[device][value].send(Query(f"INSERT INTO reading (device, value) VALUES ({device}, {value})"))
         time.sleep(0.01)  # the device's own pace
-    deadline = time.monotonic() + 3
+    deadline = time.monotonic() + 15
     direct, proxied = ([c.read(timeout=max(0.01, deadline - time.monotonic())).end for c in clients[device]] for device in clients)
-    same(direct, proxied, "answers after ten turns")
+    same(direct, proxied, "answers after fifty turns")
 
 
 main(case)

@@ -9,33 +9,31 @@ import time
 from rig import CONTROL, SYNC, Bind, Execute, Parse, main, same
 
 INSERT = "INSERT INTO reading (device, value) VALUES ($1, $2) ON CONFLICT DO NOTHING"
-ROWS, APART = 7, 1.2
+ROWS, APART, WARM_UP = 7, 1.2, 5
 
 
 def case(site):
     server = site.postgres()
     server.sql("CREATE TABLE reading (device int, at timestamptz DEFAULT date_trunc('second', now()), value int, PRIMARY KEY (device, at))")
-    node = site.proxy(server)
-    pools = {device: [endpoint.wire() for _ in range(ROWS)] for device, endpoint in ((1, server), (2, node))}
-    busy, tags = {1: [], 2: []}, {1: [], 2: []}
-    for other in range(3, 8):
-        assert pools[2][0].execute(INSERT, other, 0).ok
+    node, witness = site.proxy(server), server.wire()
+    idle, busy, direct, tags = [node.wire() for _ in range(ROWS)], [], [], []
+    for other in range(WARM_UP):
+        assert idle[0].execute(INSERT, -other, 0).ok
     node.console("PAUSE")
     for value in range(ROWS):
-        for device, idle in pools.items():
-            for client in list(busy[device]):
-                if not CONTROL and select.select([client.socket], [], [], 0)[0]:
-                    tags[device] += client.read().tags
-                    busy[device].remove(client)
-                    idle.append(client)
-            busy[device].append(idle.pop().send(Parse(INSERT), Bind(device, value), Execute(), SYNC))
+        for client in list(busy):
+            if not CONTROL and select.select([client.socket], [], [], 0)[0]:
+                tags += client.read().tags
+                busy.remove(client)
+                idle.append(client)
+        busy.append(idle.pop().send(Parse(INSERT), Bind(2, value), Execute(), SYNC))
+        direct += witness.execute(INSERT, 1, value).tags
+        node.await_writes(WARM_UP + value + 1)
         time.sleep(APART / 2)  # the device's own pace
         if value == 2:
             node.console("RESUME")
         time.sleep(APART / 2)
-    for device in pools:
-        tags[device] += [tag for client in busy[device] for tag in client.read().tags]
-    same(tags[1], tags[2], "tags")
+    same(direct, tags + [tag for client in busy for tag in client.read().tags], "tags")
 
 
 main(case)

@@ -19,13 +19,18 @@ def answers(server, endpoint, device):
         assert rounds[0][table].execute(INSERT.format(table), 100 + device).ok
     if paused:
         endpoint.console("PAUSE")
-    for clients in rounds:
+    replies = []
+    for n, clients in enumerate(rounds, 2 if CONTROL else 1):
         for table, client in enumerate(clients):
             client.send(Parse(INSERT.format(table)), Bind(device), Execute(), SYNC)
+        if paused:
+            endpoint.await_writes(n * TABLES)
+        else:
+            replies += [(client.read(), client.close())[0] for client in clients]
         time.sleep(1.3)
     if paused:
         endpoint.console("RESUME")
-    replies = [(client.read(), client.close())[0] for clients in rounds for client in clients]
+        replies = [(client.read(), client.close())[0] for clients in rounds for client in clients]
     return dict(collections.Counter(reply.code or reply.tags[0] for reply in replies))
 
 

@@ -44,6 +44,7 @@ def case(site):
         time.sleep(2.3 if n else 0)  # the device's own pace
         for name, client in clients.items():
             client.send(Query(f"INSERT INTO {name} VALUES (1{', NULL' if name == 'a_null' else ''}) ON CONFLICT DO NOTHING"))
+        node.await_writes((n + 1) * len(FORMS))
     if not CONTROL:
         node.console("RESUME")
     same([], sorted({name for clients in rounds for name, client in clients.items() if client.read().tags != ["INSERT 0 1"]}), "forms that lose rows")

@@ -28,12 +28,17 @@ def readings(server, endpoint):
         assert client.execute(INSERT, device).ok
     if paused:
         endpoint.console("PAUSE")
-    for client in clients:
+    replies = []
+    for n, client in enumerate(clients, 1):
         client.send(Parse(INSERT), Bind(7), Execute(), SYNC)
+        if paused:
+            endpoint.await_writes(WARM_UP + n)
+        else:
+            replies.append(client.read())
         time.sleep(1.3)
     if paused:
         endpoint.console("RESUME")
-    answers = [reply.code or reply.tags[0] for reply in (client.read() for client in clients)]
+    answers = [reply.code or reply.tags[0] for reply in replies or [client.read() for client in clients]]
     stored = int(server.value("SELECT count(*) FROM readings WHERE device = 7"))
     server.sql("DELETE FROM readings")
     return answers, stored

@@ -23,9 +23,10 @@ def case(site):
     for i, pair in enumerate(pairs):
         pair["proxied"].must(insert(i))
     node.console("PAUSE")
-    for pair in pairs:
+    for n, pair in enumerate(pairs, 1):
         for device, client in pair.items():
             client.send(Query(insert(device)))
+        node.await_writes(ROWS + n)
         time.sleep(0.02)  # the device's own pace
     node.console("RESUME")
     direct, proxied = (sum(pair[device].read().tags != ["INSERT 0 1"] for pair in pairs) for device in pairs[0])

@@ -16,10 +16,11 @@ def case(site):
     clients = [node.wire() for _ in range(3)]
     if not CONTROL:
         node.console("PAUSE")
-    for client in clients:
+    for n, client in enumerate(clients, 1):
         client.send(Query("INSERT INTO reading VALUES (1), (2) ON CONFLICT DO NOTHING"))
         if CONTROL:
             assert client.read().ok
+        node.await_writes(n)
         time.sleep(1.2)  # the devices' own pace
     if not CONTROL:
         node.console("RESUME")

@@ -1,11 +1,7 @@
 """A trigger sets a row's UUID, and also the whole seconds under UNIQUE (device, at).
-Three rows come 2.3 s apart during a PAUSE, with ON CONFLICT DO NOTHING. Directly all are stored. Through the node two get INSERT 0 0.
-
-Breaks P14, P26 and merging.md (under "anything else that the time can reach", rows keep their distance).
-Cause: merge/plan/timedkey.go isID (71751159) takes EVERY changed column that is not temporal for an ID, if any trigger calls a random function.
+Three rows come 2.3 s apart during a PAUSE, with ON CONFLICT DO NOTHING. Directly all are stored. Through the node two got INSERT 0 0.
 
 Control: the UUID is the column's default.
-
 """
 
 import time
@@ -15,6 +11,7 @@ from rig import CONTROL, SYNC, Bind, Execute, Parse, main, same
 COLUMNS = f"id uuid PRIMARY KEY {'DEFAULT gen_random_uuid()' if CONTROL else ''}, device int, at bigint, UNIQUE (device, at)"
 BODY = ("" if CONTROL else "NEW.id := gen_random_uuid(); ") + "NEW.at := extract(epoch FROM clock_timestamp());"
 ROW, VALUES = "(device) VALUES ($1)", [1]
+INSERT = f"INSERT INTO {{}} {ROW} ON CONFLICT DO NOTHING"
 
 
 def case(site):
@@ -24,14 +21,15 @@ def case(site):
         *(f"CREATE TABLE {t} ({COLUMNS}); CREATE TRIGGER fill BEFORE INSERT ON {t} FOR EACH ROW EXECUTE FUNCTION fill()" for t in ("direct", "proxied")),
     )
     node = site.proxy(server)
-    clients = {"direct": [server.wire() for _ in range(3)], "proxied": [node.wire() for _ in range(3)]}
+    clients, direct = [node.wire() for _ in range(3)], []
     node.console("PAUSE")
-    for n in range(3):
+    for n, client in enumerate(clients):
         time.sleep(2.3 if n else 0)  # the device's own pace
-        for table, each in clients.items():
-            each[n].send(Parse(f"INSERT INTO {table} {ROW} ON CONFLICT DO NOTHING"), Bind(*VALUES), Execute(), SYNC)
+        client.send(Parse(INSERT.format("proxied")), Bind(*VALUES), Execute(), SYNC)
+        direct.append(server.wire().execute(INSERT.format("direct"), *VALUES).tags)
+        node.await_writes(n + 1)
     node.console("RESUME")
-    same(*([client.read().tags for client in each] for each in clients.values()), "counts")
+    same(direct, [client.read().tags for client in clients], "counts")
 
 
 main(case)
