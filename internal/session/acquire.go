@@ -287,6 +287,9 @@ func (s *session) leadUpToTransaction(n need) error {
 	if err := s.lookUp(n); err != nil {
 		return err
 	}
+	if err := s.redateAhead(n); err != nil {
+		return err
+	}
 	if err := s.seekLurking(n); err != nil {
 		return err
 	}

@@ -25,6 +25,9 @@ func (s *session) offer(st *prepared.Statement) bool {
 	if s.watched.Stale() && (s.docked || !s.followReload(false)) || !r.simple && st.OnlyRead {
 		return false
 	}
+	if r.binds && !r.parses {
+		s.noteUse(st)
+	}
 	s.offering = offering{s, st}
 	s.request = s.requestFor(&s.offering, nil)
 	if s.request.Waited = s.readDelay.take(); r.binds {

@@ -44,6 +44,7 @@ func (s *session) noteAdjusts(summary *classify.Summary, v *plain.Verdict) {
 	l := s.link
 	l.resets = l.resets || len(v.Defaults) > 0 || setsName(&v.State)
 	if adjusts(v) {
+		s.noteHorizon(s.askIfFree)
 		l.noteAdjusted()
 	} else if l.adjusted && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
 		l.noteAdjusted()
@@ -88,24 +89,8 @@ func (s *session) takeParsing(row []byte) {
 }
 
 func (s *session) reading() prepared.Reading {
-	return prepared.Reading{Parsing: s.parsing, At: plain.Now(), Changes: s.catalog.Changes(), Lookup: s.lookup()}
-}
-
-// redate follows the server, which reads a statement's literals anew once DDL has changed what that uses. It does not lex the text again.
-func (s *session) redate(st *prepared.Statement) {
-	if !s.isDated(st) || st.Changes == s.catalog.Changes() {
-		return
-	}
-	if v := s.resolve(st, nil); v.Unread || v.Proved() < st.At {
-		return
-	}
-	now := s.reading()
-	for _, name := range lexingSettings {
-		value, _ := st.Parsing.Get(name)
-		now.Parsing = now.Parsing.With(name, value)
-	}
-	now.Lookup = st.Lookup
-	st.Reading = now
+	now := prepared.Use{At: plain.Now(), Lookup: s.lookup()}
+	return prepared.Reading{Parsing: s.parsing, At: now.At, Changes: s.catalog.Changes(), Lookup: now.Lookup, Used: now}
 }
 
 var lexingSettings = []string{"client_encoding", "standard_conforming_strings"}

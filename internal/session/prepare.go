@@ -282,7 +282,7 @@ func (s *session) forwardBind(body []byte) error {
 		if err := s.admit(st, b.Params); err != nil {
 			return err
 		}
-		s.redate(st)
+		s.redate(st, s.askIfFree)
 		st.Bound = true
 	} else { // a function may have prepared it
 		l.reach.Kinds |= plain.SkipsWithin

@@ -75,7 +75,7 @@ func (s *session) lendNamed(text *prepared.Statement, v *plain.Verdict, all bool
 			s.lendName(name, st)
 			continue
 		}
-		s.redate(st)
+		s.redate(st, s.askIfFree)
 		if err := s.accountForExecute(st, text); err != nil {
 			return err
 		}

@@ -1,6 +1,6 @@
 # Prepared statements differ in small ways
 
-Found by models that compared a node with a direct connection. The manual stated these as limits. A direct connection does none of them, so each is an open case now.
+Found by models that compared a node with a direct connection. The manual stated these as limits. They then became open cases, and the last section has what became of those.
 
 | Case | Why it stays (judged on paper, unless a link says more) |
 |---|---|
@@ -17,3 +17,26 @@ the literal in a function, the renamed type and label, and the later role; and a
 For the temporary table the other side is a write to the permanent one, and for the role a right that outlives its plan.
 
 Left to try is a witness: a backend that keeps each statement and never runs it, so that the server itself ends its plan. It would have to follow every use by every client.
+
+## Those that became limits
+
+A session cannot keep the server from analysing its statements anew: any other session's `CREATE SCHEMA` does that, and so does autovacuum. No promise says more than that a node answers as a direct connection would.
+So an answer that the server gives after such a moment is a right one. `limit-statement-may-be-analysed-anew-at-any-use` plays each of these directly, with and without another session's passing schema.
+It demands that the two answers differ, that a node gives one of them, and that it gives the second once the schema has been made.
+
+| Former case | Directly, once the plan has ended |
+|---|---|
+| `wrong-prepared-insert-goes-to-a-later-temporary-table` | The row goes to the temporary table |
+| `wrong-function-reads-its-literals-anew` | The literal has the new zone |
+| `wrong-prepared-today-is-read-anew-while-pins-are-scarce` | `'today'` and an untyped `'now'` are read anew |
+| `wrong-prepared-statement-fails-after-enum-label-rename` | 22P02 |
+| `wrong-renamed-type-breaks-a-prepared-statement` | 42704 |
+| `wrong-prepared-statement-needs-its-schema-under-a-later-role` | 42501 |
+| `wrong-describe-of-a-kept-statement-takes-the-snapshot` | The Describe takes the snapshot |
+
+The difference that stays is how often: a node gives these answers at once, and a quiet server only later.
+
+`wrong-prepared-statement-gets-its-generic-plan-at-another-use` is a limit for a like reason. Over the same rows, another session's `ANALYZE` decides whether a direct client's ninth use has the generic plan,
+and so whether it fails: `limit-generic-plan-comes-by-the-planners-estimates`. With `plan_cache_mode` set, a node's answers are the same as the server's.
+
+The opposite is no limit: a node that keeps an old reading after the server must have dropped it. That was `wrong-prepared-literal-keeps-its-zone-past-analyze`, which is [fixed](literal-kept-its-zone-past-analyze.md).

@@ -42,6 +42,18 @@ func ClockLiterals(sql []byte, d sqltext.Dialect) (literals []ClockLiteral) {
 	return literals
 }
 
+var timeDigits = regexp.MustCompile(`\d[-/.:]\w+[-/.:]\d|\d:\d|\d{6}|[a-zA-Z]{3}\W+\d+\W+\d|\d\W*[a-zA-Z]{3,9}\W*\d`)
+
+// HasTimeLiteral reports whether a text has a string that looks like a date or a time.
+func HasTimeLiteral(sql []byte, d sqltext.Dialect) bool {
+	for c := newCursor(sql, d); c.tok.Kind != sqltext.EOF; c.advance() {
+		if value, isString := c.lexer.AppendString(nil, c.tok); isString && (sqltext.HasClockWord(value) || timeDigits.Match(value)) {
+			return true
+		}
+	}
+	return false
+}
+
 var clockWord = regexp.MustCompile(`(?i)now|today|tomorrow|yesterday`)
 
 // WithoutClock returns a text in which some of its literals have a word that is no time in place of each clock word.

@@ -48,6 +48,7 @@ type Reading struct {
 	At      plain.Moment
 	Changes uint64 // the prover's count
 	Lookup  Lookup
+	Used    Use
 }
 
 // Lookup is the part of a session by which the server finds names.
