@@ -77,7 +77,7 @@ func (s *session) couldMerge(st *prepared.Statement) bool {
 	if s.offered {
 		return s.merger.CouldHaveMerged()
 	}
-	if st == nil || !st.Summary.Writes {
+	if st == nil || !st.Summary.Writes || st.Summary.Only() == classify.Insert {
 		return false
 	}
 	l := s.link

@@ -127,11 +127,14 @@ func (s *session) noteRolesTaken() {
 
 const noRole = "none"
 
+// mayHave reports whether the client has made a setting, or its transaction may have.
+func (s *session) mayHave(name string) bool {
+	return s.knows(name) || slices.Contains(s.link.reach.Settings, name)
+}
+
 // otherReaders returns the roles that may read a value which the backend's present role may not.
 func (s *session) otherReaders() []string {
-	l := s.link
-	switched := func(name string) bool { return s.knows(name) || slices.Contains(l.reach.Settings, name) }
-	if switched(roleSetting) || switched(userSetting) || l.defaultRole != noRole {
+	if s.mayHave(roleSetting) || s.mayHave(userSetting) || s.link.defaultRole != noRole {
 		return append([]string{noRole}, s.roles...)
 	}
 	return s.roles
@@ -139,12 +142,15 @@ func (s *session) otherReaders() []string {
 
 // readAsOthers completes a probe's answer with what only those may read.
 func (s *session) readAsOthers(d carry.Draws, rows [][]string) [][]string {
+	as := "SET LOCAL exit_on_error = off; "
+	if s.mayHave(userSetting) {
+		as += "SET LOCAL SESSION AUTHORIZATION DEFAULT; "
+	}
 	for _, role := range s.otherReaders() {
 		if !carry.HasUnreadable(rows) {
 			break
 		}
-		as := "SET LOCAL exit_on_error = off; SET LOCAL SESSION AUTHORIZATION DEFAULT; SET LOCAL ROLE " + sqltext.QuoteIdent(role) + "; "
-		if more, err := s.runProbe(as, d, carry.OnDrawn); err == nil {
+		if more, err := s.runProbe(as+"SET LOCAL ROLE "+sqltext.QuoteIdent(role)+"; ", d, carry.OnDrawn); err == nil {
 			rows = carry.Complete(rows, more)
 		}
 	}
