@@ -37,8 +37,8 @@ That replaces the exception for lone hosts and the writing to other clusters' li
 
 A start that prefers a server to a listed earlier one counts as a move (`loss-restarted-node-takes-an-old-primary-that-another-node-had-outlived`). So a drill's node must not list the primary.
 
-**Open:** `loss-node-that-went-back-by-unlisting-returns-to-the-server-that-it-left`, which a model testing this form found. A start on the old primary alone may be a failback, or a node whose `upstream` is out of date.
-At first any later entry outranked a higher timeline, which by reading mends this case. That rule was part of the rolling restart's loss, and would let one stale node lead all others back. Left to try is refusing both servers until the operator chooses.
+**Later:** `loss-node-that-went-back-by-unlisting-returns-to-the-server-that-it-left`, which a model testing this form found. A start on the old primary alone may be a failback, or a node whose `upstream` is out of date.
+At first any later entry outranked a higher timeline, which by reading mends this case. That rule was part of the rolling restart's loss, and would let one stale node lead all others back. So the node [refuses both](bugs/node-returned-to-a-server-that-it-had-unlisted.md) until the operator chooses.
 
 Keying the list by the node's `listen` address was rejected on paper: pods share that, and a replacement may have another.
 A drill's node that runs while all others are down still costs a `PAUSE`, if its host then does not answer. Nothing tells that from a failover.
@@ -53,4 +53,9 @@ No rule can do both. `loss-new-node-takes-an-old-primary-that-alone-answers` sho
 Nor does a late answer decide: "primary stopped, standby promoted, primary started" is a failover, or a drill during a restart, by the operator's intention alone. And by then rows are confirmed.
 
 What was kept is the part with evidence: [a wait for a host that says that it is recovering](bugs/old-primary-came-up-first.md).
-Left to try is the patch with exceptions for a server that was promoted in its present run, has a synchronous standby, or serves other nodes. It would still stop a lone node beside a dead standby.
+So was [a look at each host that answers late](bugs/missed-promotion-was-never-noticed.md), which ends the loss once the true primary is back.
+
+**No narrow rule is possible for the rest.** Take a primary with an asynchronous standby and no slot. It is stopped, the standby is stopped, the primary is started, and a node with an empty disk starts.
+The manual of 0.3.0 has that node serve. Now promote the standby just before it stops: that sends nothing to the stopped primary or to the node, so the node reads the same bytes and must do the same.
+Exceptions to the patch, as for a server that has a synchronous standby or serves other nodes, only choose which of those two runs goes wrong.
+A witness outside both servers would tell, such as a failover manager's store, or the state folder on a volume that outlives the node. The second works today.

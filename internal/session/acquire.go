@@ -144,7 +144,7 @@ func (s *session) attach(n need) *wire.Error {
 		}
 		login, named := s.fullLogin(), s.resetsName && mayName
 		if named {
-			login.Startup = s.startup.With(s.named)
+			login.Startup = s.startup.With(s.spelt)
 		}
 		held, err := s.takeBackend(ctx, n, login, want, pins)
 		if err != nil && named && asServerError(err).Severity == "FATAL" { // the server refuses the login, which may have backends left

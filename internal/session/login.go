@@ -18,9 +18,9 @@ func (s *session) fullLogin() backend.Login {
 // login sends AuthenticationOk and all that follows it.
 func (s *session) login(key cancel.Key) (err error) {
 	s.out, s.client.Unsent = append(s.out, s.client.Unsent...), nil
-	s.startup, s.named = backend.ReadStartup(s.client.Startup)
+	s.startup, s.spelt = backend.ReadStartup(s.client.Startup)
 	s.given = s.startup.Settings()
-	profile, err := s.m.pool.Profile(s.ctx, s.fullLogin(), s.named)
+	profile, err := s.namedProfile()
 	if err != nil {
 		s.m.log.Warn("login refused", "client", s.client.Raw.RemoteAddr(), "database", s.client.Login.Database,
 			"user", s.client.Login.User, "error", err)

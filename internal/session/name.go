@@ -3,16 +3,35 @@ package session
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"unicode/utf8"
 
-	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/login"
 )
 
 // A backend has mostly not logged in with the client's application_name, so a RESET of that one setting must be completed.
 // No statement fits behind a reset inside a query, so that takes a backend which has.
+
+// namedProfile returns the login's profile. A name beyond ASCII first becomes what the server would store, since a statement would convert it.
+func (s *session) namedProfile() (*login.Profile, error) {
+	s.named = s.spelt
+	if name, _ := s.named.Get(applicationName); strings.ContainsFunc(name, func(r rune) bool { return r >= utf8.RuneSelf }) {
+		unnamed, err := s.m.pool.Profile(s.ctx, s.fullLogin(), backend.Settings{})
+		if err != nil {
+			return nil, err
+		}
+		s.named = s.named.With(applicationName, backend.StoredName(name, unnamed.Version, unnamed.Params))
+	}
+	return s.m.pool.Profile(s.ctx, s.fullLogin(), s.named)
+}
+
+func (s *session) nameLiteral(name string) string {
+	return backend.NameLiteral(name, s.param("server_encoding"))
+}
 
 // resetsNameWithin reports whether a statement may reset the name other than by a command of its own.
 func resetsNameWithin(summary *classify.Summary, f *plain.State) bool {
@@ -37,9 +56,9 @@ func (s *session) namingSQL(c *classify.Command) string {
 	case !named || c.Verb != classify.ResetAll && c.Verb != classify.ResetName:
 		return ""
 	case c.Local:
-		return "SET LOCAL application_name = " + sqltext.QuoteLiteral(name)
+		return "SET LOCAL application_name = " + s.nameLiteral(name)
 	}
-	return "SET application_name = " + sqltext.QuoteLiteral(name)
+	return "SET application_name = " + s.nameLiteral(name)
 }
 
 // restoreName is for the resets that no statement can follow at once: DISCARD ALL, and those inside a query.
@@ -55,7 +74,7 @@ func (s *session) restoreName(f *plain.State) error {
 	}
 	lasts := resets(false) || s.tx == wire.TxIdle
 	rows, err := s.ask(fmt.Sprintf(`SELECT pg_catalog.set_config(name, %s, %t) FROM pg_catalog.pg_show_all_settings()
-WHERE pg_catalog.texteq(name, 'application_name') AND pg_catalog.textne(source, 'session')`, sqltext.QuoteLiteral(name), !lasts))
+WHERE pg_catalog.texteq(name, 'application_name') AND pg_catalog.textne(source, 'session')`, s.nameLiteral(name), !lasts))
 	s.resetsName = s.resetsName || l.runs && len(rows) > 0
 	return err
 }

@@ -33,7 +33,8 @@ type environment struct {
 	watched  *login.Profile   // the latest, which goes stale when the server reloads
 	startup  backend.Startup  // its backends have logged in with this
 	given    backend.Settings // by startup
-	named    backend.Settings // the application_name of its login, which its backends are given later
+	spelt    backend.Settings // the application_name of its login
+	named    backend.Settings // the same as its backends are given it later
 	settings backend.Settings // what its backends are given, as of the last transaction's end
 	valued   backend.Settings // settings, less those that are Unset
 	shaping  backend.Settings // those of settings that a plan may hold

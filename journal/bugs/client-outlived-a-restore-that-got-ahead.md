@@ -10,7 +10,7 @@ Case: `wrong-client-outlives-a-restore-that-has-got-ahead`. Found by a model tes
 
 **Cost.** So are they after a crash and a restart with no check between. An operator's reset did that too at first (`wrong-reset-of-statistics-before-a-clean-restart-ends-all-clients`), so three kinds must now have the very same time.
 
-**Still open** for a copy of a stopped server, which needs no recovery: `wrong-client-outlives-a-cold-copy-that-has-got-ahead`. A restored server that has also crashed since passes too, by reading.
+**A copy of a stopped server** needs no recovery, and has [its own fix](client-outlived-a-cold-copy.md). A restored server that has also crashed since still passes, by reading.
 A mark of the node's own after each check, such as a rolled-back transaction, would tell. It was not built: [the barrier](../durable-commits.md) and the checks rely on seeing that no transaction has ended.
 
 **Test.** The case, in test/known/fixed.

@@ -15,7 +15,7 @@ Case: `loss-node-leaves-a-working-primary-for-a-standby-promoted-in-a-drill`. Fo
 | The other's checkpoint is older than the node's choice | `loss-node-leaves-a-working-primary-for-a-drill-that-has-got-ahead` | After a crash of the true one, or during its first checkpoint |
 | Nothing has been written since that choice | `loss-node-leaves-a-quiet-primary-for-a-copy-restored-later`, `loss-restart-of-the-primary-lets-a-drill-take-confirmed-rows` | After one automatic `ANALYZE` |
 
-**Cost.** A node that has taken an unfenced old primary stays there: `loss-node-stays-on-an-old-primary-if-the-true-one-returns-from-a-crash` and `loss-node-misses-a-promotion-whose-checkpoint-is-under-way` are open.
+**Cost.** A node that has taken an unfenced old primary stays there: `loss-node-stays-on-an-old-primary-if-the-true-one-returns-from-a-crash` and `loss-node-misses-a-promotion-whose-checkpoint-is-under-way` were open until [a fourth rule](missed-promotion-was-never-noticed.md).
 Those need an operator who does not fence. The others lost rows of a primary that had never failed.
 
 **Test.** The case and the three in the table, in test/known/fixed.

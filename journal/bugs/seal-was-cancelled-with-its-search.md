@@ -9,4 +9,4 @@ The first guess was a slow disk. A change for that did not help, and was undone.
 
 **Fix:** The seal no longer ends with that context. It has its own time limit.
 
-**Test:** That case, which meets the race only by chance. In builds whose seal takes a second, it failed in 2 runs of 24 without the fix, and in none with it.
+**Test:** `TestSealOutlastsItsSearch` ends the search as the seal is sent. Also that case, which meets the race only by chance. In builds whose seal takes a second, it failed in 2 runs of 24 without the fix, and in none with it.

@@ -62,6 +62,7 @@ type Process struct {
 	server    identity
 	lineage   lineage   // read only from a server that is not the known primary
 	born      time.Time // likewise: when it started, by this machine's clock
+	stopped   time.Time // likewise: see Start
 	promoted  time.Time // likewise: see drill.go
 	sealed    bool      // likewise: see seal.go
 	blind     bool      // its login has a value of its own that hides whether the server is read-only
@@ -70,6 +71,8 @@ type Process struct {
 	resumed       resumption // see history.go
 	recovered     time.Time  // in an earlier run, or since
 	hidesProgress bool
+	tally         tally
+	hidesTally    bool
 
 	replayed   string // see recovery.go
 	recoveries *atomic.Uint64

@@ -43,10 +43,12 @@ type history struct {
 	of      Appointment // the server
 	began   time.Time   // when it was chosen
 	alive   time.Time   // when it was last known to run
-	wrote   time.Time   // a transaction has ended since
-	kept    position    // a synchronous standby has this much too
-	flushed uint64      // at the latest check
-	rewinds uint64      // how many primaries have lacked what was kept
+	run     Start
+	tally   tally
+	wrote   time.Time // a transaction has ended since
+	kept    position  // a synchronous standby has this much too
+	flushed uint64    // at the latest check
+	rewinds uint64    // how many primaries have lacked what was kept
 
 	checks            atomic.Uint64
 	latest, preceding milestone
@@ -57,7 +59,8 @@ type history struct {
 
 const (
 	resumedSQL = alike + `SELECT COALESCE(pg_last_wal_replay_lsn(), checkpoint_lsn) - '0/0',
-(split_part(next_xid, ':', 1)::int8 << 32) + split_part(next_xid, ':', 2)::int8, pg_last_wal_replay_lsn() IS NULL FROM pg_control_checkpoint()`
+(split_part(next_xid, ':', 1)::int8 << 32) + split_part(next_xid, ':', 2)::int8, pg_last_wal_replay_lsn() IS NULL,
+CASE WHEN redo_lsn = checkpoint_lsn THEN date_part('epoch', now() - checkpoint_time)::numeric END FROM pg_control_checkpoint()`
 
 	// recoveredSQL gives the age of the server's statistics, if a recovery has discarded them. Only that gives all kinds one time.
 	recoveredSQL = alike + `SELECT (SELECT date_part('epoch', now() - stats_reset)::numeric FROM pg_stat_get_archiver() JOIN pg_stat_get_wal() USING (stats_reset)
@@ -77,13 +80,18 @@ func readPosition(row []string) (p position, err error) {
 }
 
 func (c *Conn) readResumed() error {
-	row, err := c.readRow(resumedSQL, 3)
+	row, err := c.readRow(resumedSQL, 4)
 	if row != nil {
 		c.resumed.clean = row[2] == "t"
 		c.resumed.position, err = readPosition(row)
 	}
 	if err != nil || !c.resumed.clean {
 		return err
+	}
+	if row[3] != "" { // the latest checkpoint is a shutdown's
+		if c.stopped, err = secondsAgo(row[3]); err != nil {
+			return err
+		}
 	}
 	if row, err = c.readRow(recoveredSQL, 1); row != nil && row[0] != "" {
 		c.recovered, err = secondsAgo(row[0])
@@ -125,6 +133,8 @@ func (h *history) resume(c *Conn, synchronous bool) (rewound bool) {
 		h.rewinds++
 	case h.kept != position{} && c.recovered.After(h.alive): // in a run that the node has missed, so nothing tells up to where
 		h.doubt = since
+	case next.Place == h.of.Place && c.tally.isBehind(h.tally):
+		h.doubt = since
 	case next.Place == h.of.Place, synchronous && !c.resumed.clean:
 	case forked && c.resumed.clean: // nothing tells where
 		h.doubt = since
@@ -136,8 +146,13 @@ func (h *history) resume(c *Conn, synchronous bool) (rewound bool) {
 		}
 		h.doubt = min(cmp.Or(h.doubt, since), since)
 	}
+	if h.alive.Before(c.born) { // or it has run all along, as across an upgrade
+		h.run = c.start(h.alive)
+	} else if next.Place != h.of.Place && h.of.Started != "" {
+		h.run = Start{}
+	}
 	h.of, h.began, h.alive, h.flushed, h.snapshot = next, time.Now(), time.Now(), 0, ""
-	h.preceding, h.latest = milestone{}, milestone{c.resumed.lsn, h.nextMoment()}
+	h.preceding, h.latest, h.tally = milestone{}, milestone{c.resumed.lsn, h.nextMoment()}, tally{}
 	return rewound
 }
 

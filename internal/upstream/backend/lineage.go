@@ -106,16 +106,21 @@ func (u *Upstream) checkLineage(c *Conn, own bool) error {
 		}
 	}
 	u.mu.Lock()
-	primary, newest, left, err := u.primary, u.lineage, u.left, u.checkAppointed(c)
+	primary, place, newest, left, err := u.primary, u.place(), u.lineage, u.left, u.checkAppointed(c)
 	u.mu.Unlock()
-	if err != nil || c.server == primary {
+	if err != nil {
 		return err
+	} else if c.server == primary {
+		return u.checkContest(place)
 	}
 	if err := c.readLineage(); err != nil {
 		return err
 	}
 	u.datePromotion(c)
 	if err := c.readResumed(); err != nil {
+		return err
+	}
+	if err := u.readTally(c); err != nil {
 		return err
 	}
 	if err := u.readSeal(c); err != nil {
@@ -134,5 +139,5 @@ func (u *Upstream) checkLineage(c *Conn, own bool) error {
 	case slices.Contains(left, c.lineage.system):
 		return fmt.Errorf("%w: this node has left its cluster for another; if it is the primary after all, restart the node", ErrNotPrimary)
 	}
-	return nil
+	return u.checkContest(c.place())
 }

@@ -219,6 +219,9 @@ func (u *Upstream) moveTo(next Place) {
 		u.left = append(u.left, u.lineage.system)
 		u.history.kept = position{}
 	}
+	if next != u.contest.Of {
+		u.contest = Contest{}
+	}
 	u.lineage = lineage{cmp.Or(next.System, u.lineage.system), cmp.Or(next.Timeline, u.lineage.timeline)}
 	u.primary, u.inherited = identity{address: next.Address}, false
 }
@@ -261,7 +264,7 @@ func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error
 	case err == nil && c.Generation != u.Generation():
 		err = fmt.Errorf("%w: another has taken over", ErrNotPrimary)
 	case err == nil:
-		err = u.target.Load().judge(rows)
+		err = cmp.Or(u.target.Load().judge(rows), u.checkContest(u.Memory().Place))
 	case errors.Is(err, context.DeadlineExceeded):
 		u.silent.Store(true)
 		err = fmt.Errorf("%w: %w", ErrNotPrimary, err)
@@ -270,5 +273,6 @@ func (u *Upstream) Check(ctx context.Context, c *Conn) (loaded string, err error
 		return "", fmt.Errorf("%s: %w", c.server.address, err)
 	}
 	c.readCommitNews(ctx)
+	u.followTally(ctx, c)
 	return rows[0][len(rows[0])-1], nil
 }

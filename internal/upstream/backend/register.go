@@ -88,7 +88,7 @@ func (u *Upstream) followers(a Appointment) (later []entry, left bool) {
 		switch {
 		case e.is(a):
 			later, left, outlived = nil, true, e.Outlived
-		case e.Turn <= outlived && u.mayBeOutlived(e), a.lineage().succeeds(e.lineage()) && !e.Back:
+		case e.Turn <= outlived && u.mayBeOutlived(e), a.lineage().succeeds(e.lineage()) && !e.Back && (!left || e.Address == a.Address):
 		case e.Address == a.Address:
 			later = nil
 		case e.lineage().succeeds(a.lineage()):

@@ -46,11 +46,13 @@ func (u *Upstream) isDead(address string) bool {
 // tells reports whether a shows what its host is.
 func (a answer) tells() bool { return a.conn != nil || errors.Is(a.err, ErrNotPrimary) }
 
-// Scout moves to a successor if Check cannot see that the primary has been made read-only. It also finds out whether dead hosts are back.
+// Scout moves to a successor if Check cannot see that the primary has been made read-only. It also finds out whether dead hosts are back,
+// and whether the node has missed a promotion.
 func (u *Upstream) Scout(ctx context.Context, moved func()) {
 	generation, blind := u.Generation(), u.blind.Load()
-	u.visit(ctx, func(address string) bool { return generation > 0 && (blind || u.isDead(address)) }, func(a answer) {
-		if blind && a.conn != nil && u.succeeds(a.conn) {
+	unknown := func(address string) bool { return !u.config.Standby && !u.hasTold(address, generation) }
+	u.visit(ctx, func(address string) bool { return generation > 0 && (blind || u.isDead(address) || unknown(address)) }, func(a answer) {
+		if blind && a.conn != nil && u.succeeds(a.conn) || a.tells() && unknown(a.address) && u.reconsider(ctx, a, generation) {
 			u.lookBack(ctx)
 			if _, err := u.enrol(ctx, a.conn, a.index, generation); err == nil {
 				moved()

@@ -82,7 +82,10 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 			s.outdated = append(s.outdated, a.address)
 		}
 	}
-	best, err := s.choose(answers)
+	best, err := answer{}, u.contested(&s, answers)
+	if err == nil {
+		best, err = s.choose(answers)
+	}
 	if err == nil && !s.settledBy(best) && !s.isSuccessor(best) && !s.MayMove && u.register != "" {
 		if err = u.awaitRecoveries(answers); err != nil {
 			best = answer{}
@@ -107,7 +110,13 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 	if !s.settledBy(best) && !u.config.Standby && slices.ContainsFunc(answers, func(a answer) bool { return s.atPrimary(a) && a.conn == nil && a.tells() }) {
 		u.lookBack(ctx)
 	}
-	return u.enrol(ctx, best.conn, best.index, generation)
+	c, err := u.enrol(ctx, best.conn, best.index, generation)
+	for _, a := range answers {
+		if err == nil && a.tells() && c.Generation != generation {
+			u.told.Store(a.address, c.Generation)
+		}
+	}
+	return c, err
 }
 
 var errFence = errors.New("the primary refuses the proxy's own login too, so it may have been fenced")

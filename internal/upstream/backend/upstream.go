@@ -64,6 +64,7 @@ type Upstream struct {
 
 	blindToLoss sync.Once // for a warning
 	dead        sync.Map  // the addresses whose latest dial has timed out
+	told        sync.Map  // for each address, the latest generation in which it has said what it is
 	promotions  sync.Map  // see datePromotion
 	herald      Herald
 	register    register
@@ -80,6 +81,7 @@ type Upstream struct {
 	replayed  string       // where its last recovery ended
 	history   history
 	seal      seal
+	contest   Contest
 	awaiting  time.Time // see awaitRecoveries
 	first     int       // the host to try first
 	split     error     // why no primary may be chosen at all

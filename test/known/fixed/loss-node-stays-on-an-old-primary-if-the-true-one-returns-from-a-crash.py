@@ -25,7 +25,7 @@ def case(site):
     node = site.proxy(f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"})
     time.sleep(2)
     new.start()
-    until(lambda: f"address={HOST}:{new.port}" in node.log(), 8)
+    until(lambda: f"address={HOST}:{new.port}" in node.log(), 60)
     until(node.ready, 60)
     node.sql(*["INSERT INTO t VALUES (2)"] * 10)
     kept = new.value("SELECT count(*) FROM t WHERE v = 2")

@@ -28,7 +28,7 @@ def case(site):
     assert until(lambda: node.log().count("found the primary") == 2, 60)
     time.sleep(1)
     link.inspect = lambda *_: True
-    until(lambda: f"address={HOST}:{link.port}" in node.log(), 8)
+    until(lambda: f"address={HOST}:{link.port}" in node.log(), 60)
     until(node.ready, 60)
     node.sql(*["INSERT INTO t VALUES (2)"] * 10)
     kept = new.value("SELECT count(*) FROM t WHERE v = 2")

@@ -8,13 +8,13 @@ Control: it goes back while the second host is listed and read-only.
 
 import signal
 
-from rig import CONTROL, HOST, expect, main
+from rig import CONTROL, HOST, expect, main, until
 
 
 def case(site):
-    def start(*servers):
+    def start(*servers, wait=True):
         hosts = ",".join(f"{HOST}:{server.port}" for server in servers)
-        return site.proxy(f"postgres://postgres@{hosts}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"})
+        return site.proxy(f"postgres://postgres@{hosts}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"}, wait=wait)
 
     def stop(node):
         node.signal(signal.SIGTERM)
@@ -39,7 +39,11 @@ def case(site):
     stop(node)
 
     second.sql("ALTER SYSTEM RESET default_transaction_read_only", "SELECT pg_reload_conf()")
-    node = start(first, second)
+    node = start(first, second, wait=False)
+    assert until(lambda: node.ready() or "rows that the other lacks" in node.log(), 60)
+    if not node.ready():  # both have been used, so the operator must choose
+        second.sql("ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()")
+        assert until(node.ready, 60)
     rows = node.sql("INSERT INTO t VALUES ('later')", "TABLE t")
     expect(len(rows) == 2, f"the node has returned to the server that it had left: its client reads {rows}, and the primary has {first.sql('TABLE t')}")
 

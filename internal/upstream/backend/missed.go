@@ -1,0 +1,130 @@
+package backend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// A node may choose an old primary while its successor does not answer. So Scout asks each host until it has told what it is.
+// One that was promoted before the primary's present run may have replaced it. The node moves there only if the primary was down
+// at that time and has ended no transaction since. Otherwise either may have rows that the other lacks, and it uses neither.
+
+// Contest is a doubt that only the operator can settle.
+type Contest struct {
+	Of Place
+	By string // the successor's address
+}
+
+// Start is what is known of how the primary's present run began.
+type Start struct {
+	Born     time.Time
+	Preceded time.Time // when the node last saw an earlier primary, or an earlier run
+	Stopped  time.Time // when the run before was shut down
+	XID      uint64    // the run's first transaction; 0 unless the gap before it is known
+}
+
+func (c *Conn) start(preceded time.Time) Start {
+	s := Start{Born: c.born, Preceded: preceded, Stopped: c.stopped}
+	if !c.stopped.IsZero() || !c.resumed.clean && !preceded.IsZero() {
+		s.XID = c.resumed.xid
+	}
+	return s
+}
+
+const toSettle = "; take the wrong one out of upstream, or make it a standby"
+
+var (
+	errContested = errors.New("either may have rows that the other lacks")
+	errBothUsed  = fmt.Errorf("a node has used the older timeline after the later one, so %w%s", errContested, toSettle)
+)
+
+// promotionSQL gives the age of a timeline's history file, in whole seconds. It needs pg_monitor.
+const promotionSQL = alike + "SELECT max(date_part('epoch', now() - modification)::numeric) FROM pg_ls_waldir() WHERE name = '%08X.history'"
+
+// readPromotion narrows down when c's server was promoted. Its control file tells that only until the next checkpoint or start.
+func (c *Conn) readPromotion() (earliest, latest time.Time, err error) {
+	earliest, latest = c.promoted.Add(-time.Second), c.promoted
+	asked := time.Now()
+	row, err := c.readRow(fmt.Sprintf(promotionSQL, c.lineage.timeline), 1)
+	if row == nil || row[0] == "" {
+		return earliest, latest, err
+	}
+	written, err := secondsAgo(row[0])
+	if err == nil && written.Before(latest) {
+		earliest, latest = written.Add(-time.Since(asked)), written.Add(time.Second)
+	}
+	return earliest, latest, err
+}
+
+func (u *Upstream) hasTold(address string, generation uint64) bool {
+	last, _ := u.told.Load(address)
+	return last == generation
+}
+
+// reconsider takes the first answer of a host since the primary was chosen. It reports whether the node should move there.
+func (u *Upstream) reconsider(ctx context.Context, a answer, generation uint64) (move bool) {
+	var earliest, latest time.Time
+	successor := a.conn != nil && u.succeeds(a.conn)
+	if successor {
+		ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
+		defer cancel()
+		if a.conn.within(ctx, func() (err error) { earliest, latest, err = a.conn.readPromotion(); return err }) != nil {
+			return false
+		}
+		u.lookBack(ctx)
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	run, kept := u.history.run, u.history.kept
+	switch {
+	case generation != u.Generation():
+		return false
+	case !successor, slices.Contains(u.former, a.conn.place()), run.Preceded.Sub(latest) > fenceDelay:
+	case u.contest.By == "" && earliest.Before(run.Born) && run.Stopped.Sub(latest) <= fenceDelay && 0 < kept.xid && kept.xid <= run.XID:
+		return true
+	case latest.Before(run.Born):
+		u.contest = Contest{u.place(), a.address}
+	}
+	u.told.Store(a.address, generation)
+	return false
+}
+
+// checkContest returns why the server at a place may not be used.
+func (u *Upstream) checkContest(p Place) error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if c := u.contest; c.Of != p || c.By == "" || !u.Lists(c.By) {
+		return nil
+	}
+	return fmt.Errorf("%w: %s was promoted before this server started, so %w%s", ErrNotPrimary, u.contest.By, errContested, toSettle)
+}
+
+// contested returns why a search may take none of its answers.
+func (u *Upstream) contested(s *search, answers []answer) error {
+	u.mu.Lock()
+	if slices.ContainsFunc(answers, func(a answer) bool { return a.address == u.contest.By && a.conn == nil && a.tells() }) {
+		u.contest = Contest{}
+	}
+	place := u.place()
+	u.mu.Unlock()
+	contest := u.checkContest(place)
+	for _, a := range answers {
+		if contest != nil && s.atPrimary(a) && (!a.tells() || errors.Is(a.err, errContested)) { // that it has stopped may be a fault
+			return s.failure([]answer{{address: a.address, err: contest}})
+		}
+		if a.conn == nil || s.primary != (identity{}) {
+			continue
+		}
+		later, _ := u.followers(a.conn.appointment())
+		for _, older := range answers {
+			if older.conn != nil && a.conn.lineage.succeeds(older.conn.lineage) &&
+				slices.ContainsFunc(later, func(e entry) bool { return e.is(older.conn.appointment()) && !e.Back }) {
+				return fmt.Errorf("%s and %s: %w", older.address, a.address, errBothUsed)
+			}
+		}
+	}
+	return nil
+}
