@@ -23,7 +23,15 @@ def case(site):
     old.start()
     if CONTROL:
         new.start()
-    node = site.proxy(f"postgres://proxy@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", "--admin-users", "postgres")
+    node = site.proxy(
+        f"postgres://proxy@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable",
+        "--admin-users",
+        "postgres",
+        "--park-timeout",
+        "5m",
+        "--backend-wait",
+        "5m",
+    )
     node.sql("INSERT INTO t VALUES ('early')")
     if CONTROL:
         return expect(not old.sql("TABLE t"), "the node has taken the old primary")
