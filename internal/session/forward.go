@@ -349,6 +349,8 @@ func (s *session) forwardExecute(body []byte, admitted *prepared.Statement) erro
 	}
 	if o.stmt == nil {
 		return nil
+	} else if o.stmt.Signal != nil {
+		return s.catchUp()
 	}
 	return s.followExecute(summary)
 }

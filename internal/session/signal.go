@@ -20,14 +20,17 @@ import (
 
 // The process ID that a client gets at login is the proxy's own, and means nothing to the server. So a call of
 // pg_cancel_backend or pg_terminate_backend with such an ID is replaced by a query that applies the server's rules
-// about who may, and the session signals the other client when that query has completed.
+// about who may, and the session signals the other client when that query's row has come, before anything more is sent.
 
-// permitSQL takes the target's role, the function's signature and name, and a condition that uses any parameter. It fails with
+// permitSQL takes the OID of the target's role, the function's signature and name, and a condition that uses any parameter. It fails with
 // codeRefused unless the caller may signal that role's sessions. Only a superuser may signal a superuser's.
-const permitSQL = `SELECT CASE WHEN %[4]s AND pg_catalog.has_function_privilege('pg_catalog.%[2]s', 'EXECUTE') AND (
-SELECT me.rolsuper OR NOT it.rolsuper AND (pg_catalog.pg_has_role(it.oid, 'USAGE') OR pg_catalog.pg_has_role('pg_signal_backend', 'USAGE'))
-FROM pg_catalog.pg_roles me, pg_catalog.pg_roles it WHERE pg_catalog.nameeq(me.rolname, CURRENT_USER) AND pg_catalog.nameeq(it.rolname, %[1]s)) THEN true
+// Like the server, pg_has_role goes by the present catalog and not by a snapshot. Only superusers have the role 0, which nobody is.
+const permitSQL = `SELECT CASE WHEN %[4]s AND pg_catalog.has_function_privilege('pg_catalog.%[2]s', 'EXECUTE') AND (pg_catalog.pg_has_role(pg_catalog.oid '0', 'USAGE')
+OR NOT pg_catalog.pg_has_role(pg_catalog.oid %[1]s, pg_catalog.oid '0', 'USAGE') AND (pg_catalog.pg_has_role(pg_catalog.oid %[1]s, 'USAGE') OR pg_catalog.pg_has_role('pg_signal_backend', 'USAGE'))) THEN true
 ELSE pg_catalog.current_setting('pgcarpool refuses a signal')::pg_catalog.bool END AS %[3]s`
+
+// selfSQL takes the function's name and such a condition. The server stops the statement itself, as it would directly.
+const selfSQL = "SELECT pg_catalog.%s(pg_catalog.pg_backend_pid()) WHERE %s"
 
 const codeRefused = "42704"
 
@@ -48,6 +51,11 @@ func (s *session) signalling(st *prepared.Statement, b *wire.Bind) (*prepared.St
 	if e != nil {
 		return nil, e
 	}
+	standIn := &prepared.Statement{Declared: st.Params(), Reading: s.reading(), Summary: &classify.Summary{Count: 1}, Classified: true}
+	if pid == s.pid {
+		standIn.SQL = fmt.Appendf(nil, selfSQL, signal.Function, condition)
+		return standIn, nil
+	}
 	signature, act := "pg_cancel_backend(pg_catalog.int4)", target.Cancel
 	if signal.Function == "pg_terminate_backend" {
 		signature, act = "pg_terminate_backend(pg_catalog.int4, pg_catalog.int8)", target.Kill
@@ -55,11 +63,11 @@ func (s *session) signalling(st *prepared.Statement, b *wire.Bind) (*prepared.St
 	permit := func(condition string) string {
 		return fmt.Sprintf(permitSQL, sqltext.QuoteLiteral(target.Role), signature, signal.Function, condition)
 	}
-	one := &classify.Summary{Count: 1}
 	if b != nil && len(b.Portal) > 0 { // SQL can put another cursor under that name before its Execute
-		s.link.runAs(permit("true"), op{hidden: true, stmt: &prepared.Statement{Signal: func() {}, Summary: one, Classified: true}})
+		s.link.runAs(permit("true"), op{hidden: true, stmt: &prepared.Statement{Signal: func() {}, Summary: standIn.Summary, Classified: true}})
 	}
-	return &prepared.Statement{SQL: []byte(permit(condition)), Declared: st.Params(), Reading: s.reading(), Signal: act, Summary: one, Classified: true}, nil
+	standIn.SQL, standIn.Signal = []byte(permit(condition)), act
+	return standIn, nil
 }
 
 // isNoInteger reports whether a parameter's type is given, and its value may be another than its bytes suggest.
@@ -111,14 +119,14 @@ func (m *Manager) clientOf(ctx context.Context, pid uint32) (*Target, *wire.Erro
 
 // Target is a client that can be signalled.
 type Target struct {
-	Role         string
+	Role         string // its OID
 	Cancel, Kill func()
 }
 
 // Target returns this process's client with a process ID, or nil.
 func (m *Manager) Target(pid uint32) *Target {
 	if s := m.find(pid); s != nil {
-		return &Target{s.client.Login.User, s.cancelRequest, s.kill}
+		return &Target{s.client.Login.Defaults.Role(), s.cancelRequest, s.kill}
 	}
 	return nil
 }

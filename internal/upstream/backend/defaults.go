@@ -57,6 +57,14 @@ func (d *Defaults) Same(other *Defaults) bool {
 // Superuser reports whether the role is known to have been one.
 func (d *Defaults) Superuser() bool { return d != nil && d.superuser }
 
+// Role returns the role's OID, or "0" if that is not known.
+func (d *Defaults) Role() string {
+	if d == nil {
+		return "0"
+	}
+	return d.role
+}
+
 // SameLogin reports whether the two are of one role in one database, and not of others that have had the same names.
 func (d *Defaults) SameLogin(other *Defaults) bool {
 	return d.role == other.role && d.SameDatabase(other)
