@@ -166,3 +166,71 @@ func TestComputedProcessIDNamesNoOtherClient(t *testing.T) {
 		}
 	})
 }
+
+// eachID runs a test directly and through the node, with the login's ID and with the one that the server gives.
+func eachID(t *testing.T, s *stage, test func(t *testing.T, db harness.Target, id func(*harness.Client) string)) {
+	for place, db := range map[string]harness.Target{"direct": s.direct, "proxied": s.proxied} {
+		t.Run(place+"/login", func(t *testing.T) {
+			test(t, db, func(c *harness.Client) string { return fmt.Sprint(c.PID) })
+		})
+		t.Run(place+"/asked", func(t *testing.T) {
+			test(t, db, func(c *harness.Client) string { return c.Query("SELECT pg_backend_pid()").Rows()[0] })
+		})
+	}
+}
+
+func expectTerminated(t *testing.T, c *harness.Client) {
+	t.Helper()
+	if told := c.Next(); !strings.Contains(told, "57P01") {
+		t.Errorf("the target got %s", told)
+	}
+}
+
+func TestSignalTakesEffectWhereItStands(t *testing.T) {
+	eachLoneNode(t, func(t *testing.T, s *stage, _ *harness.Postgres) {
+		eachID(t, s, func(t *testing.T, db harness.Target, id func(*harness.Client) string) {
+			call := func(sql string, rows uint32) harness.Step {
+				return harness.Step{harness.Parse("", sql), &pgproto3.Bind{}, &pgproto3.Execute{MaxRows: rows}}
+			}
+			caller, sync := db.Dial(t), harness.Step{harness.Sync()}
+			target := db.Dial(t)
+			expectSignalled(t, caller.Do(slices.Concat(call("SELECT pg_terminate_backend("+id(target)+")", 1), sync)))
+			expectTerminated(t, target)
+
+			holder := db.Dial(t)
+			end := call("SELECT pg_terminate_backend("+id(holder)+")", 0)
+			holder.MustQuery(t, "BEGIN; LOCK t")
+			expectSignalled(t, caller.Do(slices.Concat(end, call("TRUNCATE t", 0), sync)))
+
+			own := id(caller)
+			expectEnding(t, caller.Query("SELECT pg_cancel_backend("+own+")"), canceled, "I")
+			caller.MustQuery(t, "BEGIN; INSERT INTO t (k) VALUES (1)")
+			if replies := caller.Do(slices.Concat(call("SELECT pg_terminate_backend("+own+")", 0), call("COMMIT", 0), sync)); !replies.Failed() {
+				t.Errorf("a client that terminated itself got:\n%v", replies)
+			}
+			expectValues(t, db.Dial(t), "SELECT k FROM t")
+		})
+	})
+}
+
+func TestRightToSignalGoesByThePresentRoles(t *testing.T) {
+	eachLoneNode(t, func(t *testing.T, s *stage, pg *harness.Postgres) {
+		admin, n := pg.Admin(), 0
+		eachID(t, s, func(t *testing.T, db harness.Target, id func(*harness.Client) string) {
+			n++
+			chief, demoted := fmt.Sprint("chief", n), fmt.Sprint("demoted", n)
+			admin.Exec(t, "CREATE ROLE "+chief+" LOGIN SUPERUSER", "CREATE ROLE "+demoted+" LOGIN SUPERUSER")
+			target, caller := db.As(chief, "").Dial(t), db.As(demoted, "").Dial(t)
+			end := "SELECT pg_terminate_backend(" + id(target) + ")"
+			caller.MustQuery(t, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+			admin.Exec(t, "ALTER ROLE "+demoted+" NOSUPERUSER")
+			caller.MustQuery(t, "SELECT FROM pg_namespace") // a new lock makes the backend hear of that
+			expectEnding(t, caller.Query(end), "42501", "E")
+
+			admin.Exec(t, "ALTER ROLE "+chief+" RENAME TO former_"+chief, "CREATE ROLE "+chief+" LOGIN")
+			expectEnding(t, db.As(chief, "").Dial(t).Query(end), "42501", "I")
+			expectSignalled(t, db.As("postgres", "").Dial(t).Query(end))
+			expectTerminated(t, target)
+		})
+	})
+}
