@@ -85,10 +85,10 @@ func (s *session) wait() error {
 	if s.armedAt == 0 && (inWork || s.grown) || inWork && plain.Now()-s.armedAt > plain.Moment(pause/2) {
 		s.arm()
 	}
+	if s.idleTimeout > 0 && s.idleSince.IsZero() && (s.link == nil && s.between() || s.onlyShown()) { // which may lose its backend
+		s.idleSince = time.Now()
+	}
 	if s.idleTimeout > 0 && s.link == nil && s.between() { // a pinned backend keeps that time itself
-		if s.idleSince.IsZero() {
-			s.idleSince = time.Now()
-		}
 		s.client.Raw.SetReadDeadline(s.idleSince.Add(s.idleTimeout))
 		s.armedAt = 0
 	}

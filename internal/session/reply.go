@@ -239,6 +239,10 @@ func (s *session) reply(o *op, typ byte, body []byte) error {
 	switch typ {
 	case wire.MsgCopyInResponse:
 		return s.copyIn(o)
+	case wire.MsgDataRow:
+		if o.stmt != nil && o.stmt.Signal != nil {
+			o.stmt.Signal()
+		}
 	case wire.MsgCommandComplete:
 		s.completed(o)
 	}
@@ -269,9 +273,6 @@ func (s *session) completed(o *op) {
 	o.done++
 	if o.stmt == nil {
 		return
-	}
-	if o.stmt.Signal != nil {
-		o.stmt.Signal()
 	}
 	if o.edited != nil && slices.Contains(o.edited.Refreshes, o.done) {
 		o.swallows++

@@ -115,7 +115,7 @@ func (s *session) wasTerminated() bool {
 	ctx, cancel := context.WithTimeout(s.ctx, asideTimeout)
 	defer cancel()
 	rows, _ := s.m.pool.QueryOwn(ctx, "SELECT EXTRACT(epoch FROM pg_catalog.now() - pg_catalog.pg_postmaster_start_time())")
-	if len(rows) == 0 {
+	if len(rows) == 0 || s.link.conn.Generation != s.m.pool.Generation() {
 		return false
 	}
 	uptime, _ := time.ParseDuration(rows[0][0] + "s")
@@ -134,9 +134,6 @@ func (s *session) shownTo(pid uint32) uint32 {
 	s.m.mu.Unlock()
 	if len(told) != 1 {
 		return pid
-	}
-	if pin := told[0].published.pin.Load(); pin != nil && pin.reason == carry.Shown.String() && told[0].published.backend.Load() == pid {
-		return told[0].pid
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, asideTimeout)
 	defer cancel()

@@ -200,7 +200,7 @@ func TestSignalTakesEffectWhereItStands(t *testing.T) {
 			holder := db.Dial(t)
 			end := call("SELECT pg_terminate_backend("+id(holder)+")", 0)
 			holder.MustQuery(t, "BEGIN; LOCK t")
-			expectSignalled(t, caller.Do(slices.Concat(end, call("TRUNCATE t", 0), sync)))
+			expectSignalled(t, caller.Do(slices.Concat(end, call("DELETE FROM t", 0), sync)))
 
 			own := id(caller)
 			expectEnding(t, caller.Query("SELECT pg_cancel_backend("+own+")"), canceled, "I")
