@@ -65,7 +65,7 @@ func (s *session) needOf(typ byte, body []byte) need {
 	if n.first != nil && s.between() && finishesPrepared(s.summaryOf(n.first)) {
 		n.table = pool.TwoPhase
 	} else if prepares && s.between() {
-		n.table = pool.Prepares
+		n.table = s.queueOfParse(n.first)
 	}
 	return n
 }
@@ -163,6 +163,11 @@ func (s *session) attach(n need) *wire.Error {
 			continue
 		} else if err == nil {
 			err = s.setUp(ctx, held, n)
+		}
+		if err == nil && n.table == pool.PreparesAtOnce && held.Lent() && s.parseMayWait(n.first) && !held.Irreplaceable(ctx) {
+			s.discard()
+			n.table = pool.Prepares
+			continue
 		}
 		if err == nil && s.resetsName && mayName && !named && !held.Irreplaceable(ctx) { // by definitions that it has just read
 			s.discard()

@@ -14,5 +14,8 @@ The case now holds the transactions open itself.
 **In a small budget.** Below 36 there are only those two. There, once any client has sent such a Parse, one of the clients' own places is kept for the next, at the cost of one open transaction.
 With 60 clients on 8 and on 24 backends, pgbench stalled in four runs of four before, and in none after. The test is `hang-pgbench-stalls-in-a-small-budget`.
 
-**Still open.** `hang-prepare-waits-behind-open-transactions-in-a-small-budget`: a node's very first such Parse finds no place kept, nor does any where clients have fewer than four.
-Always keeping it would end the first, but take a transaction from every small node, also where nobody prepares so. A Parse with a Describe waits too; lib/pq sends each query so, and its queue was left alone.
+**A node's first such Parse** found no place kept, nor did any where clients have fewer than four: `hang-prepare-waits-behind-open-transactions-in-a-small-budget`.
+Always keeping one would take a transaction from every small node. Now it may borrow the place of a login without a backend. It is first tried there with a `lock_timeout` of 1 ms, and if that fails, gives the place back and queues as before.
+So a migration cannot keep that place from another role, which the case checks too. That costs a round trip in a full pool, a second line in the server's log for a bad statement, and a connection for a blocked one.
+
+**Left.** A Parse with a Describe waits like any statement; lib/pq sends each query so. Below a budget of 6 there is no spare place.

@@ -37,10 +37,15 @@ const Applies Table = 3
 // Lowers is the same for flushes that set a lower level, since the login's default may be that one.
 const Lowers Table = 4
 
+// PreparesAtOnce is Prepares for a request that gives a kept place back if it would have to wait for a lock. So it may have any.
+const PreparesAtOnce Table = 5
+
 // waits reports whether the use's leases wait for something that the login's other writes do not need.
 func (u use) waits() bool { return u.class == Waiter || u.class == Flush && u.table == Applies }
 
-func (u use) prepares() bool { return u.class == Session && u.table == Prepares }
+func (u use) prepares() bool {
+	return u.class == Session && (u.table == Prepares || u.table == PreparesAtOnce)
+}
 
 func (u use) finishesPrepared() bool { return u.class == Session && u.table == TwoPhase }
 

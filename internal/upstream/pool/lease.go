@@ -28,6 +28,13 @@ func (p *Pool) lease(s *slot, now time.Time) *Lease {
 // Opened returns when the backend's login ended. The lease must not have ended.
 func (l *Lease) Opened() time.Time { return l.slot.opened }
 
+// Lent reports whether the lease has a place that is kept for other logins. It must not have ended.
+func (l *Lease) Lent() bool {
+	l.pool.mu.Lock()
+	defer l.pool.unlock()
+	return l.slot.lent
+}
+
 // Terminate has the server end a leased backend of a login, which no exception handler can prevent as it can a cancel.
 // The caller must keep the lease from ending meanwhile. It reports whether the process has been signalled.
 func (p *Pool) Terminate(ctx context.Context, login backend.Login, conn *backend.Conn) bool {

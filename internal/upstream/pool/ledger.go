@@ -105,6 +105,8 @@ func (l *ledger) needOf(q *queue) need {
 		return another
 	case q.finishesPrepared():
 		return rescue
+	case q.prepares() && q.group.served && q.table == PreparesAtOnce:
+		return firstOfLogin
 	case q.prepares() && q.group.served:
 		return firstParse
 	case q.class == Flush, q.group.served:

@@ -1,0 +1,31 @@
+package session
+
+import (
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+)
+
+// A thread that waits in PQprepare may also drive the transactions that hold all backends. So a Parse with only a Sync behind it
+// may have a place that is kept for other logins, if it will soon give that back.
+
+// queueOfParse returns the queue for such a Parse. A literal may run a domain's check, or pin the backend by its time.
+func (s *session) queueOfParse(st *prepared.Statement) pool.Table {
+	if st == nil || s.summaryOf(st).Strings && (hasContainer(st.SQL, s.dialect) || len(classify.ClockLiterals(st.SQL, s.dialect)) > 0) {
+		return pool.Prepares
+	}
+	return pool.PreparesAtOnce
+}
+
+// parseMayWait tries a statement on an idle backend, and reports whether its Parse may wait for a lock.
+func (s *session) parseMayWait(st *prepared.Statement) bool {
+	const codeDenied = "42501" // perhaps the timeout itself
+	l, own := s.link, op{hidden: true, asked: true}
+	l.undefer()
+	l.execute(tolerantSQL, own)
+	l.parseAs(nil, st.SQL, st.Params(), own)
+	l.sync(own)
+	_, err := s.takeAnswer()
+	return err != nil && (!isRefusal(err) || asServerError(err).Class() != "42" && asServerError(err).Class() != "22" || wire.HasCode(err, codeDenied))
+}
