@@ -133,7 +133,7 @@ func (s *session) bindFits(r *request, desc *merge.Description) bool {
 func (s *session) canAnswer(c *classify.Command, only bool) bool {
 	switch c.Verb {
 	case classify.Listen, classify.Unlisten:
-		return isPlainChannel(&c.Name) && !sqltext.IsNoName(c.Name.String())
+		return isPlainChannel(&c.Name) && !sqltext.IsNoName(c.Name.String()) && !s.listensAlone()
 	case classify.OwnPID:
 		return !s.m.pool.PlentyFor(s.client.Login)
 	case classify.Ping, classify.UnlistenAll, classify.CloseAll, classify.DeallocateAll:

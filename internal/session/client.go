@@ -9,6 +9,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/front/memory"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 )
 
@@ -71,7 +72,7 @@ func (s *session) attend() error {
 	if !s.idleSince.IsZero() && time.Since(s.idleSince) >= s.idleTimeout && !s.in.Ready() {
 		return errIdle()
 	}
-	if s.listener != nil {
+	if s.relayNotifications(); s.listener != nil {
 		return s.takeNotifications()
 	}
 	return nil
@@ -90,6 +91,9 @@ func (s *session) wait() error {
 	}
 	if s.idleTimeout > 0 && s.link == nil && s.between() { // a pinned backend keeps that time itself
 		s.client.Raw.SetReadDeadline(s.idleSince.Add(s.idleTimeout))
+		s.armedAt = 0
+	} else if s.holds&carry.Listening != 0 && s.between() {
+		s.client.Raw.SetReadDeadline(time.Now().Add(glance))
 		s.armedAt = 0
 	}
 	if s.woken.Load() {
@@ -137,7 +141,11 @@ func (s *session) watchBackend() error {
 	}
 	switch spoke := stop(); {
 	case spoke:
-		return s.outliveShown(s.receive())
+		err := s.receive()
+		for err == nil && s.holds&carry.Listening != 0 && len(s.link.conn.R.Buffered()) > 0 && len(s.link.channel.Received) < chunk {
+			err = s.receive()
+		}
+		return s.outliveShown(err)
 	case len(s.in.Buffered()) > 0 || s.skipping:
 	case s.awaitsDraws():
 		return s.retryDraws()

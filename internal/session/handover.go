@@ -66,7 +66,9 @@ func (s *session) settleChannels() error {
 	}
 	s.m.metrics.probes.channels.Inc()
 	rows, err := s.ask(channelsSQL)
-	if err == nil {
+	if err == nil && s.listensAlone() {
+		s.keepChannels(slices.Concat(rows...))
+	} else if err == nil {
 		err = s.adoptChannels(slices.Concat(rows...))
 	} else if ch.Lent == nil {
 		return err // it may be tried again, since the hub delivers nothing meanwhile
@@ -170,6 +172,27 @@ func (s *session) deliverReceived() (err error) {
 	s.out = slices.Concat(s.out, carry.Without(shared, own), own)
 	s.showSenders(s.out[had:])
 	return nil
+}
+
+// receiveNotification takes one from the backend. Where the hub has none for the client, they need not pile up behind a reply that is held back.
+func (s *session) receiveNotification(body []byte) (err error) {
+	ch := &s.link.channel
+	if ch.Receive(body); ch.Lent == nil && len(ch.Received) > maxWhole {
+		var earlier []byte
+		earlier, s.out = carry.Sift(s.out)
+		s.link.noticed = 0
+		_, err = s.Write(append(earlier, s.takeReceived()...))
+	}
+	return err
+}
+
+// takeReceived returns the backend's notifications so far, as the client is to see them.
+func (s *session) takeReceived() (own []byte) {
+	l := s.link
+	own, l.channel.Received = l.channel.Received, nil
+	carry.ReplaceSender(own, l.conn.PID, s.pid)
+	s.showSenders(own)
+	return own
 }
 
 const markPatience = "'200ms'"

@@ -180,7 +180,6 @@ func (s *session) receive() error {
 }
 
 func (s *session) handle(o *op, typ byte, body []byte) error {
-	l := s.link
 	if o != nil && (o.scrubs || o.asked && o.typ == wire.MsgSync) {
 		s.lease.Observe(typ, body)
 	} else if o != nil && !o.hidden {
@@ -189,7 +188,7 @@ func (s *session) handle(o *op, typ byte, body []byte) error {
 	switch typ {
 	case wire.MsgParameterStatus: // the backend has recorded it
 	case wire.MsgNotificationResponse:
-		l.channel.Receive(body)
+		return s.receiveNotification(body)
 	case wire.MsgNoticeResponse:
 		s.notice(o, body)
 	case wire.MsgErrorResponse:

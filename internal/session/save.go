@@ -201,6 +201,7 @@ func (s *session) pin() error {
 		return s.loseState(explainPin(err, s.link.cause))
 	}
 	s.lease.Keep()
+	s.relayNotifications()
 	s.link.nextTransaction(s.holds)
 	info := pinInfo{reason: s.holds.String(), since: time.Now()}
 	if s.holds&carry.Owner != 0 {

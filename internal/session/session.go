@@ -258,7 +258,7 @@ func (s *session) forgetCancel() {
 
 // ready ends a request.
 func (s *session) ready() error {
-	if s.listener != nil && s.tx == wire.TxIdle {
+	if s.relayNotifications(); s.listener != nil && s.tx == wire.TxIdle {
 		if err := s.takeNotifications(); err != nil {
 			s.out = wire.AppendReadyForQuery(s.out, s.tx)
 			return err

@@ -14,10 +14,10 @@ And the node missed a restart (`wrong-listen-fails-after-a-restart-behind-a-slow
 So millions of small notifications cost as little as a few large ones, and a thousand slow clients as little as one. A file for each client, or only the payloads on disk, would have failed one of those.
 No file is read or written under the hub's lock. Without a disk, the segments stay in the node's 256 MiB.
 
-The same mistake was in the lease: a listener's own backend sends all that came during its transaction, and 32 MiB of that ended it. Those are now dropped if the hub has them too.
+The same mistake was in the lease: a listener's own backend sends all that came during its transaction, and 32 MiB of that ended it. Those are now dropped if the hub has them too, and sent on at once if the hub has no channel of that client's.
 
 **Cost:** Disk space while a client is behind, up to the 8 GiB that the server's own queue holds, or half of what is free. Past that a client is still ended, where the server would refuse the `NOTIFY`. It can hold up only those that it refuses, and the node cannot.
 
 **Tests:** `loss-burst-of-notifications-ends-a-slow-listener-beside-a-quick-one`, `loss-burst-of-notifications-ends-a-listener-in-a-transaction`, and `TestSpooledNotificationsAreThoseOfAPlainQueue`, which is seeded.
 
-**Open** (`loss-burst-on-a-new-channel-ends-its-listener`)**:** Over 32 MiB within the request that makes a client listen. Only its backend has those, already in the client's encoding, and they must be merged with the hub's. Left to try: a file for that stream too. It was not built, as a second spool for a rare case.
+**Open** (`loss-burst-on-a-new-channel-ends-its-listener`)**:** Over 32 MiB within a request that adds a channel to those that a client has. Only its backend has those, already in the client's encoding, and they must be merged with the hub's. Left to try: a file for that stream too. It was not built, as a second spool for a rare case.

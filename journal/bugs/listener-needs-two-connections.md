@@ -6,5 +6,9 @@
 
 **Cause:** The shared listening backend logs in as that role, and statements need another.
 
-**Open.** No fix has been built. Listening as the proxy's own role would undo an earlier fix: whoever may end a role's sessions must be able to end its listening.
-Left to try: such a client listens on a backend that it pins. That is a second way of listening, and a pin that takes a role's only connection.
+**Fix:** Under a limit of no more than one for each node, on the role or the database, a client listens on its own backend, which it pins while it has a channel. Its notifications are relayed as they come.
+Listening as the proxy's own role was rejected on paper, since whoever may end a role's sessions must be able to end its listening.
+
+**Cost:** Such a client's inserts do not merge while it listens, and a second client of the role gets 53300 meanwhile, as it would directly. A limit that is lowered to one under a listener still leaves that without a backend.
+
+**Tests:** The case, and `hang-listener-under-a-limit-of-one-differs`, which is seeded.

@@ -152,6 +152,7 @@ func TestListenersOfADatabaseInAnotherEncoding(t *testing.T) {
 func TestListenerIsToldWhenItsOwnBackendSendsTooMany(t *testing.T) {
 	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
 		c := s.proxied.Dial(t)
+		c.MustQuery(t, "LISTEN first")
 		c.MustQuery(t, "BEGIN; LISTEN news; COMMIT; BEGIN")
 		s.behind.Exec(t, "SELECT count(pg_notify('news', lpad(n::text, 7900))) FROM generate_series(1, 4500) n")
 		c.MustQuery(t, "COMMIT")

@@ -13,12 +13,13 @@ const (
 	Lock
 	Cursor
 	Prepared
-	Owner    // it has run code that is not proved, or has state that cannot be read back; lasts until DISCARD ALL
-	Unread   // a probe failed
-	Setting  // another backend might refuse one of its settings; lasts until they change
-	Frozen   // a prepared statement has the time of its Parse
-	Unmarked // its own notifications may be still to come; lasts until its next transaction
-	Shown    // it knows the backend's process ID; lasts while backends are plenty
+	Owner     // it has run code that is not proved, or has state that cannot be read back; lasts until DISCARD ALL
+	Unread    // a probe failed
+	Setting   // another backend might refuse one of its settings; lasts until they change
+	Frozen    // a prepared statement has the time of its Parse
+	Unmarked  // its own notifications may be still to come; lasts until its next transaction
+	Shown     // it knows the backend's process ID; lasts while backends are plenty
+	Listening // its login has no place for a shared backend; lasts while it has channels
 )
 
 func (h Holds) String() string {
@@ -26,7 +27,7 @@ func (h Holds) String() string {
 	for i, reason := range [...]string{
 		"temporary objects", "advisory locks", "held cursors", "statements prepared by a function",
 		"state that cannot be read back", "a failed probe", "a setting that another backend might refuse", "a time fixed by a prepared statement",
-		"notifications that may be still to come", "a process ID that it has asked for",
+		"notifications that may be still to come", "a process ID that it has asked for", "LISTEN under a connection limit",
 	} {
 		if h&(1<<i) != 0 {
 			reasons = append(reasons, reason)

@@ -43,6 +43,18 @@ func ReplaceSender(stream []byte, from, to uint32) {
 	}
 }
 
+// Sift parts the notifications among whole messages from the others.
+func Sift(messages []byte) (stream, others []byte) {
+	for typ, body, rest, ok := wire.Cut(messages); ok; typ, body, rest, ok = wire.Cut(rest) {
+		if typ == wire.MsgNotificationResponse {
+			stream = wire.Append(stream, typ, body)
+		} else {
+			others = wire.Append(others, typ, body)
+		}
+	}
+	return stream, others
+}
+
 // Without returns a stream less the notifications of another that ends at the same place.
 func Without(stream, other []byte) []byte {
 	surplus := map[string]int{}

@@ -23,6 +23,14 @@ func (p *Pool) PlentyFor(login backend.Login) bool {
 	return p.fewPins(login, ConnectionLimits{}, 1) && p.leavesRoom(1)
 }
 
+// HasOnePlace reports whether a CONNECTION LIMIT leaves a login no more than one backend for each node.
+func (p *Pool) HasOnePlace(login backend.Login) bool {
+	p.mu.Lock()
+	defer p.unlock()
+	role, database := p.group(login).rights.Limits()
+	return role > 0 && role <= p.nodes() || database > 0 && database <= p.nodes()
+}
+
 // leavesRoom reports whether nobody would miss so many more places. A long wait shows any other limit than the budget.
 func (p *Pool) leavesRoom(more int) bool {
 	waits := func(q *queue) bool { return q.head() != nil && time.Since(q.head().arrived) > longPinWait }
