@@ -6,4 +6,9 @@
 
 **Cause:** Waiters leave one place beside the pins, and open transactions are not counted.
 
-**Open,** with no attempt yet.
+**Fix:** They also leave a place beside each client's lease that is older than the row's request, listeners' included. The holder's is always older. Counting all leases would have left a busy role one waiter,
+and counting only those over 0.1 s would miss a young holder.
+
+**Cost:** Under such a limit fewer rows wait in the server, and more in the node. One may always wait, so a limit of two can still be filled.
+
+**Tests:** The case, and `TestWaitersLeaveAPlaceBesideOpenTransactions`.

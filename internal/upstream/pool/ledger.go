@@ -65,7 +65,7 @@ func (l *ledger) admits(q *queue, now time.Time) bool {
 	switch {
 	case l.withholds(q, now), q.pins && !l.mayPin(q.group), q.class == Listen && !l.budget.mayHold(q.group.pinned == 0):
 		return false
-	case q.class == Session && !q.pins && q.leases > 0 && l.crowd.full(), l.strain.crowds(q, now), q.waits() && l.waitersFillLimit(q):
+	case q.class == Session && !q.pins && q.leases > 0 && l.crowd.full(), l.strain.crowds(q, now), q.waits() && l.waitersFillLimit(q, now):
 		return false
 	case q.kind == backend.Own && q.class == Lookup && !q.group.has(looksUp): // trials that hang must not keep the node from checking the primary
 		return true
@@ -73,15 +73,21 @@ func (l *ledger) admits(q *queue, now time.Time) bool {
 	return l.budget.admits(q.class, another) || q.leases == 0 && l.budget.admits(q.class, l.needOf(q))
 }
 
-// waitersFillLimit reports whether leases that wait have all but one of the places that pins leave under a limit on q's role or database.
-// They get so many since only a backend gives a row its exact timeouts.
-func (l *ledger) waitersFillLimit(q *queue) bool {
+// waitersFillLimit reports whether leases that wait have all but one of the places that others leave under a limit on q's role or database.
+// They get so many since only a backend gives a row its exact timeouts. A lease that is older than q's request may hold its lock, and so last as long.
+func (l *ledger) waitersFillLimit(q *queue, now time.Time) bool {
+	if r := q.head(); r != nil {
+		now = r.arrived
+	}
+	stays := func(s *slot) bool {
+		return s.pinned || s.charged && s.queue.class.ofClients() && !s.queue.waits() && !s.since.After(now)
+	}
 	fills := func(of Plea, limits ...int) bool {
 		return slices.ContainsFunc(limits, func(limit int) bool {
 			if limit <= 0 {
 				return false
 			}
-			most := limit - 1 - l.count(func(s *slot) bool { return of.counts(s) && s.pinned })
+			most := limit - 1 - l.count(func(s *slot) bool { return of.counts(s) && stays(s) })
 			return l.count(func(s *slot) bool {
 				return of.counts(s) && s.charged && !s.pinned && s.queue.waits() && s.queue.class == q.class
 			}) >= max(1, most)

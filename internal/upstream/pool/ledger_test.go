@@ -180,3 +180,27 @@ func TestLookUpGetsABackendBesideAStuckBarrierAfterTheBudgetHasShrunk(t *testing
 		c.expect(t, start, c.asks(own.queue(use{class: Lookup, kind: backend.Own}), start), open)
 	}
 }
+
+// Whatever else a role holds under its limit, rows that wait leave a place, but for the first of them.
+func TestWaitersLeaveAPlaceBesideOpenTransactions(t *testing.T) {
+	later := start.Add(time.Second)
+	for limit := 3; limit <= 12; limit++ {
+		for open := range limit - 1 {
+			for _, class := range []Class{Session, Replay, Listen} {
+				c := newScene(100)
+				c.config.RoleBackends = limit
+				c.leases(c.queue("shop", "web", class), open)
+				q := c.queue("shop", "web", Waiter)
+				for c.admits(q, later) {
+					c.leases(q, 1)
+				}
+				if len(c.slots) != limit-1 {
+					t.Errorf("beside %d leases of class %s, %d rows wait under a limit of %d", open, class, q.leases, limit)
+				}
+				if c.asks(q, start.Add(-time.Second)); open > 0 && !c.admits(q, later) {
+					t.Errorf("%d leases that are younger than a row keep it from a backend", open)
+				}
+			}
+		}
+	}
+}

@@ -33,7 +33,8 @@ func (p *Pool) Vet(config Config, kin func() []Holdings) error {
 	}
 	var held, senders, least int
 	inDatabase, ofRole := map[string]int{}, map[string]int{}
-	for _, h := range append(kin(), p.Holdings()) {
+	processes := append(kin(), p.Holdings())
+	for _, h := range processes {
 		smallest := budget{size: max(h.Held+leastAutomatic, leastGiven), rescues: rescues}
 		for smallest.forClients()+smallest.spare() <= h.Held {
 			smallest.size++
@@ -48,6 +49,9 @@ func (p *Pool) Vet(config Config, kin func() []Holdings) error {
 	}
 	if shrinks && held > 0 && config.MaxBackends < least {
 		return fmt.Errorf("max-backends: must be at least %d while pinned clients and listeners hold %d backends; see SHOW PINS", least, held)
+	}
+	if shrinks && len(processes) > 1 && config.MaxBackends < least {
+		return fmt.Errorf("max-backends: must be at least %d while the node has %d processes, after upgrades", least, len(processes))
 	}
 	if shrinks && config.MaxBackends < 4*senders {
 		return fmt.Errorf("max-backends: must be at least %d while the node has %d replication connections", 4*senders, senders)
