@@ -12,4 +12,7 @@ Case: `crash-seed-script-with-currval-exhausts-memory`. Found by a model testing
 
 **Cost.** One more round trip for such a text. Calls past the bound fail with 55000: `wrong-thousands-of-computed-currval-calls-fail`. So can one, in a text with very many, whose sequence has just been renamed.
 
+**Tried for that.** With the bound raised to 1 GiB the case was right, and its one query took the node to 250 MB. That is the first bug again, so it was undone.
+Values in a setting would move the bound, and leave it: each call still grows by its test, and those past the 4,096th are not rewritten.
+
 **Tests.** `TestCallsOfCurrvalDoNotGrowWithTheSequences` and `TestEditedTextIsBounded`.
