@@ -16,6 +16,9 @@ That also keeps a sweep from forgetting an older value only because the present 
 
 **Open.** A merged insert: `wrong-currval-is-forgotten-after-a-merged-draw-without-the-right`. A flush has the role, and draws for many rows before anything else can run.
 
+A random comparison of sequences and roles with a direct connection, of some 300 sessions, found no wrong value. It left 55000 in two more forms: only a role that the session takes *later* may read the value,
+or a pinned client takes that role in the very Query that asks.
+
 | Way | Why not |
 |---|---|
 | Such inserts pass through | An identity needs no grant, so that is the usual state of a role that was only granted its tables. None of its inserts would merge |
