@@ -24,9 +24,7 @@ With 30 clients on 10 backends, three kinds of function and two new columns, no 
 So does a text that has a new or renamed column's name. A model testing the fix showed that it gave wrong values (`wrong-prepared-call-silently-reads-a-new-column-in-place-of-its-own-name`).
 A plan that ended between the last use and the migration is taken to have been made again.
 
-**Not fixed.** `wrong-renamed-type-breaks-a-prepared-statement`. This way does not reach it, nor [a renamed label](prepared-statement-lost-its-enum-label.md): the Parse itself fails, which ends the client's transaction,
+**Still open.** `wrong-renamed-type-breaks-a-prepared-statement`. This way does not reach it, nor [a renamed label](prepared-statement-lost-its-enum-label.md): the Parse itself fails, which ends the client's transaction,
 and the catalog no longer has the old name. Left to try: reading types and labels at each Parse, and verifying them ahead of each use.
 
 **Test.** test/sessions/testdata/rowtypes.txt.
-
-**Now a limit.** A direct connection gives the same answer once another session has ended its plan: [`limit-statement-may-be-analysed-anew-at-any-use`](prepared-statements-differ-in-small-ways.md#those-that-became-limits).

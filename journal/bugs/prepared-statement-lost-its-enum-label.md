@@ -1,4 +1,4 @@
-# A prepared statement fails after its enum label is renamed
+# A prepared statement fails after its enum label is renamed (open)
 
 Case: `wrong-prepared-statement-fails-after-enum-label-rename`. Found by a model testing prepared statements.
 
@@ -13,5 +13,3 @@ With 24 backends it served 3 of 20 clients, on 15 and 18. Those no longer merge,
 each Parse would have to read `pg_enum`.
 
 A direct connection fails in the same way once it parses again. All 20 did after a `GRANT` on the table, an `ANALYZE` that found a new row, or the creation of an unrelated schema.
-
-**Now a limit.** A direct connection gives the same answer once another session has ended its plan: [`limit-statement-may-be-analysed-anew-at-any-use`](prepared-statements-differ-in-small-ways.md#those-that-became-limits).

@@ -1,16 +1,15 @@
 # Prepared statements differ in small ways
 
-Found by models that compared a node with a direct connection. The manual stated these as limits. They then became open cases, and the last section has what became of those.
+Found by models that compared a node with a direct connection. The manual stated these as limits. A direct connection does none of them, so each is an open case now.
 
 | Case | Why it stays (judged on paper, unless a link says more) |
 |---|---|
 | `wrong-prepared-statement-fails-after-enum-label-rename`, `wrong-function-reads-its-literals-anew` | Only the first backend has the old reading, and [a pin for each](../imitation.md) would refuse most clients |
-| `wrong-prepared-literal-keeps-its-zone-past-analyze` | No definition that the proof reads changes at an `ANALYZE` |
 | `wrong-prepared-statement-gets-its-generic-plan-at-another-use` | The server compares costs that it keeps for each copy |
 | `wrong-prepared-insert-goes-to-a-later-temporary-table` | Only a copy from before that table has the old one, and the node drops all plans around temporary objects |
 | `wrong-revoked-setting-ends-its-session-when-pins-are-scarce` | No other backend can be given the setting |
 
-One was fixed: in a failed transaction, a Describe of a prepared `SHOW` gave NoData in place of 25P02, since the node took it for a command without rows. The case is `wrong-prepared-show-is-described-as-rowless-in-a-failed-transaction`.
+A literal that kept its zone past `ANALYZE` is [fixed](literal-kept-its-zone-past-analyze.md). So is this: in a failed transaction, a Describe of a prepared `SHOW` gave NoData in place of 25P02, since the node took it for a command without rows. The case is `wrong-prepared-show-is-described-as-rowless-in-a-failed-transaction`.
 
 **No catalog tells whether a plan has ended.** On direct connections to 15 and 18, another session made a schema and dropped it. That changed five answers to those which a node gives: the later temporary table,
 the literal in a function, the renamed type and label, and the later role; and a prepared literal took the new zone. It leaves no row, so a rule that reads the catalog is wrong on one side or the other.
@@ -18,13 +17,11 @@ For the temporary table the other side is a write to the permanent one, and for 
 
 Left to try is a witness: a backend that keeps each statement and never runs it, so that the server itself ends its plan. It would have to follow every use by every client.
 
-## Those that became limits
+## What a direct client can rely on
 
-A session cannot keep the server from analysing its statements anew: any other session's `CREATE SCHEMA` does that, and so does autovacuum. No promise says more than that a node answers as a direct connection would.
-So an answer that the server gives after such a moment is a right one. `limit-statement-may-be-analysed-anew-at-any-use` plays each of these directly, with and without another session's passing schema.
-It demands that the two answers differ, that a node gives one of them, and that it gives the second once the schema has been made.
+We played each of these directly on 15 and 18, with and without a schema that another session made and dropped. Without it the answer was the old one. With it, it was the one that a node gives.
 
-| Former case | Directly, once the plan has ended |
+| Case | Directly, once the plan has ended |
 |---|---|
 | `wrong-prepared-insert-goes-to-a-later-temporary-table` | The row goes to the temporary table |
 | `wrong-function-reads-its-literals-anew` | The literal has the new zone |
@@ -34,9 +31,6 @@ It demands that the two answers differ, that a node gives one of them, and that 
 | `wrong-prepared-statement-needs-its-schema-under-a-later-role` | 42501 |
 | `wrong-describe-of-a-kept-statement-takes-the-snapshot` | The Describe takes the snapshot |
 
-The difference that stays is how often: a node gives these answers at once, and a quiet server only later.
+Likewise, over the same rows, another session's `ANALYZE` decided whether a direct client's ninth use had the generic plan, and so whether it failed.
 
-`wrong-prepared-statement-gets-its-generic-plan-at-another-use` is a limit for a like reason. Over the same rows, another session's `ANALYZE` decides whether a direct client's ninth use has the generic plan,
-and so whether it fails: `limit-generic-plan-comes-by-the-planners-estimates`. With `plan_cache_mode` set, a node's answers are the same as the server's.
-
-The opposite is no limit: a node that keeps an old reading after the server must have dropped it. That was `wrong-prepared-literal-keeps-its-zone-past-analyze`, which is [fixed](literal-kept-its-zone-past-analyze.md).
+So no application can rely on the difference. For some minutes we called these limits. That was wrong: in each case's own circumstances a direct connection answers otherwise, so they stay open.
