@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/front/cancel"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
@@ -112,8 +113,8 @@ func (s *session) wasTerminated() bool {
 	}
 	lost := time.Now()
 	time.Sleep(pause) // a server that stops ends its other processes meanwhile
-	ctx, cancel := context.WithTimeout(s.ctx, asideTimeout)
-	defer cancel()
+	ctx, stop := context.WithTimeout(s.ctx, asideTimeout)
+	defer stop()
 	rows, _ := s.m.pool.QueryOwn(ctx, "SELECT EXTRACT(epoch FROM pg_catalog.now() - pg_catalog.pg_postmaster_start_time())")
 	if len(rows) == 0 || s.link.conn.Generation != s.m.pool.Generation() {
 		return false
@@ -122,23 +123,34 @@ func (s *session) wasTerminated() bool {
 	return uptime > time.Since(lost)
 }
 
-// shownTo returns the login's ID of the one client that has learnt a backend's, if the server cannot signal it by that. Otherwise it returns pid.
+// shownTo returns the login's ID of the client that has learnt a backend's, if the server cannot signal it by that. Otherwise it returns pid.
 func (s *session) shownTo(pid uint32) uint32 {
-	var told []*session
-	s.m.mu.Lock()
-	for _, other := range s.m.sessions {
-		if slices.Contains(other.learnt, pid) {
-			told = append(told, other)
-		}
-	}
-	s.m.mu.Unlock()
-	if len(told) != 1 {
+	if pid == 0 || cancel.IsClientPID(pid) {
 		return pid
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, asideTimeout)
-	defer cancel()
+	ctx, stop := context.WithTimeout(s.ctx, asideTimeout)
+	defer stop()
+	target, _ := s.m.nodesTarget(ctx, pid)
+	if target == nil {
+		return pid
+	}
 	if rows, err := s.m.pool.QueryOwn(ctx, fmt.Sprintf("SELECT pid FROM pg_catalog.pg_stat_get_activity(%d)", pid)); err != nil || len(rows) > 0 {
 		return pid
 	}
-	return told[0].pid
+	return target.PID
+}
+
+// learner returns the one client that has learnt a backend's ID, or nil.
+func (m *Manager) learner(pid uint32) (told *session) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, s := range m.sessions {
+		if !slices.Contains(s.learnt, pid) {
+			continue
+		} else if told != nil {
+			return nil
+		}
+		told = s
+	}
+	return told
 }

@@ -82,6 +82,8 @@ func pidOf(b *wire.Bind) uint32 {
 	case b.ParamFormats.At(0) != wire.Binary:
 		n, _ := strconv.ParseUint(string(pid), 10, 31)
 		return uint32(n)
+	case len(pid) == 2 && pid[0] < 0x80: // a smallint that is not negative
+		return uint32(binary.BigEndian.Uint16(pid))
 	case len(pid) == 4:
 		return binary.BigEndian.Uint32(pid)
 	}
@@ -101,12 +103,8 @@ func (m *Manager) clientOf(ctx context.Context, pid uint32) (*Target, *wire.Erro
 	e.Hint = "Its client has left, or is on another node. A cancel request, which drivers send with the client's secret, works through any node."
 	ctx, stop := context.WithTimeout(ctx, choreTimeout)
 	defer stop()
-	var target *Target
-	var kin []string
-	if m.Kin != nil {
-		target, kin = m.Kin(ctx, pid)
-	}
-	if target = cmp.Or(m.Target(pid), target); target == nil {
+	target, kin := m.nodesTarget(ctx, pid)
+	if target == nil {
 		return nil, e
 	}
 	if others, err := m.pool.Namesakes(ctx, cancel.NodeOf(pid), kin); err != nil || others > 0 {
@@ -117,16 +115,29 @@ func (m *Manager) clientOf(ctx context.Context, pid uint32) (*Target, *wire.Erro
 	return target, nil
 }
 
+// nodesTarget looks for a client in all of the node's processes, and returns their names in a census too.
+func (m *Manager) nodesTarget(ctx context.Context, pid uint32) (target *Target, kin []string) {
+	if m.Kin != nil {
+		target, kin = m.Kin(ctx, pid)
+	}
+	return cmp.Or(m.Target(pid), target), kin
+}
+
 // Target is a client that can be signalled.
 type Target struct {
+	PID          uint32 // of its login
 	Role         string // its OID
 	Cancel, Kill func()
 }
 
-// Target returns this process's client with a process ID, or nil.
+// Target returns this process's client that has got a process ID at login or has learnt it since, or nil.
 func (m *Manager) Target(pid uint32) *Target {
-	if s := m.find(pid); s != nil {
-		return &Target{s.client.Login.Defaults.Role(), s.cancelRequest, s.kill}
+	find := m.learner
+	if cancel.IsClientPID(pid) {
+		find = m.find
+	}
+	if s := find(pid); s != nil {
+		return &Target{s.pid, s.client.Login.Defaults.Role(), s.cancelRequest, s.kill}
 	}
 	return nil
 }
