@@ -29,12 +29,13 @@ type Session interface {
 // Client is one session's way into the engine. Only one goroutine at a time
 // may use it, except for Cancel.
 type Client struct {
-	engine *Engine
-	scopes scopes
-	waiter waiter
-	pace   batch.Pace
-	queue  *queue // where its last row parked
-	wait   *wait  // of its blocked row, until Replayed
+	engine   *Engine
+	scopes   scopes
+	defaults flush.Defaults
+	waiter   waiter
+	pace     batch.Pace
+	queue    *queue // where its last row parked
+	wait     *wait  // of its blocked row, until Replayed
 
 	row        row
 	result     Result
@@ -65,6 +66,9 @@ func (c *Client) SetSession(login backend.Login, settings backend.Settings, dial
 	c.scopes = newScopes(login, settings, dialect, c.engine.config.Limits)
 }
 
+// Follow says which of those settings are only what a reload has last found.
+func (c *Client) Follow(followed backend.Followed) { c.defaults.Followed = followed }
+
 // Cancel withdraws the row of the current statement, unless it has been sent.
 func (c *Client) Cancel() { c.waiter.cancel() }
 
@@ -74,6 +78,7 @@ func (c *Client) Start(r *Request, mayBlock bool) {
 	c.Replayed()
 	now := c.engine.now()
 	c.request, c.waiter.noBlock, c.lastPlaces = r, !mayBlock, nil
+	c.defaults.Loaded = r.Loaded
 	c.waiter.begin(now, c.engine.config.ParkTimeout-r.Waited)
 	t, err := c.findFirst(r)
 	if err != nil {
@@ -240,7 +245,7 @@ func (c *Client) fill(row *row, under *template, v *verdict) bool {
 	if v.plan.Code != nil && r.StatementTimeout < c.engine.config.Limits.Statement {
 		row.timeout = r.StatementTimeout
 	}
-	row.Own = flush.Original{SQL: r.SQL, Params: r.Params, Bind: r.bind(), Simple: r.Bind == nil, PlanMode: c.scopes.planMode}
+	row.Own = flush.Original{SQL: r.SQL, Params: r.Params, Bind: r.bind(), Simple: r.Bind == nil, PlanMode: c.scopes.planMode, Defaults: c.defaults}
 	if row.scope = c.scopes.toFlush(v, under.key.scope); under != c.template {
 		row.Own.SearchPath = c.scopes.path
 	}

@@ -51,7 +51,7 @@ func (ms *members) split(r *Request, d sqltext.Dialect) (err error) {
 	}
 	ms.texts, err = sqltext.Statements(ms.texts[:0], r.SQL, d)
 	for i := 0; i < len(ms.texts) && err == nil; i++ {
-		err = ms.add(&Request{SQL: ms.texts[i], Listens: r.Listens}, i, d)
+		err = ms.add(&Request{SQL: ms.texts[i], StatementTimeout: r.StatementTimeout, Listens: r.Listens}, i, d)
 	}
 	return err
 }

@@ -31,6 +31,8 @@ type Request struct {
 	LockTimeout time.Duration
 	// Waited is how much of the park timeout has passed before the request could be read.
 	Waited time.Duration
+	// Loaded is that of the profile whose values the client has been told.
+	Loaded int64
 	// Listens says that the client has used LISTEN, and so must get its own notifications as such.
 	Listens bool
 	Proof   Proof

@@ -8,15 +8,25 @@ import (
 
 // Assignment is a place at which a trigger gives a column of its row a value.
 type Assignment struct {
-	To    string
-	From  []string // the row's columns that the value names
-	Calls []string // the names of the functions that it calls, and of those that they call
-	Vague bool     // it may also be made of anything else, or of only some of those
+	To     string   // or AllColumns
+	From   []string // the row's columns that the value may be made of
+	Calls  []string // the names of the functions that it may be made by, and of those that they call
+	Partly bool     // it may be made of only some of those
+	Opaque bool     // it may also be made of anything else
+
+	local     bool // To is a variable
+	variables []string
 }
 
-// noteAssignment takes a source, which is shared if it has values for other targets too.
-func (p *program) noteAssignment(to string, c cursor, shared bool) {
-	a := Assignment{To: to, Vague: shared || c.done() || c.hasAny("?", "case", "where")}
+// maxAssignments bounds the work of completeAssignments.
+const maxAssignments = 256
+
+// noteAssignment takes a target, and its source.
+func (p *program) noteAssignment(a Assignment, c cursor) {
+	if p.detail == nil || p.detail.row == nil {
+		return
+	}
+	a.Opaque, a.Partly = a.Opaque || c.is("?"), a.Partly || c.hasAny("case", "where")
 	for !c.done() {
 		name := variableAt(&c)
 		switch parts := c.takeName(); {
@@ -26,11 +36,17 @@ func (p *program) noteAssignment(to string, c cursor, shared bool) {
 			include(&a.Calls, parts[len(parts)-1])
 		case len(parts) > 1 && p.isRow(name):
 			include(&a.From, parts[1])
-		case p.vars.find(name) != nil, slices.Contains(p.vars.labels, name):
-			a.Vague = true
+		case p.isRow(name):
+			a.Opaque = a.Opaque || a.To != AllColumns
+		case len(parts) > 1 && slices.Contains(p.vars.labels, name):
+			a.Opaque = true
+		case p.vars.find(name) != nil:
+			include(&a.variables, name)
 		}
 	}
-	p.assignments = append(p.assignments, a)
+	if p.assignments = append(p.assignments, a); len(p.assignments) > maxAssignments {
+		p.assignments = []Assignment{{To: AllColumns, Opaque: true}}
+	}
 }
 
 // noteCallees takes some code of the function that is being followed.
@@ -58,14 +74,28 @@ func (w *walk) noteCallees(f *facts) {
 	k.callees[k.within.Name] = callees
 }
 
-// completeAssignments adds what their functions call.
+// completeAssignments leaves those to columns, with all that their variables may hold and that their functions call.
 func (k *Work) completeAssignments() {
-	k.Assignments = slices.Clone(k.Assignments)
-	for i := range k.Assignments {
-		calls := slices.Clone(k.Assignments[i].Calls)
-		for next := 0; next < len(calls); next++ {
-			include(&calls, k.callees[calls[next]]...)
+	all := k.Assignments
+	k.Assignments = nil
+	for _, a := range all {
+		if a.local {
+			continue
 		}
-		k.Assignments[i].Calls = calls
+		a.From, a.Calls, a.variables = slices.Clone(a.From), slices.Clone(a.Calls), slices.Clone(a.variables)
+		for next := 0; next < len(a.variables); next++ {
+			for _, held := range all {
+				if held.local && held.To == a.variables[next] {
+					include(&a.From, held.From...)
+					include(&a.Calls, held.Calls...)
+					include(&a.variables, held.variables...)
+					a.Partly, a.Opaque = true, a.Opaque || held.Opaque
+				}
+			}
+		}
+		for next := 0; next < len(a.Calls); next++ {
+			include(&a.Calls, k.callees[a.Calls[next]]...)
+		}
+		k.Assignments = append(k.Assignments, a)
 	}
 }

@@ -179,6 +179,7 @@ func (p *program) noteReturn(c cursor) {
 		p.traits |= Drops
 	default:
 		p.traits |= Drops | Replaces
+		p.noteAssignment(Assignment{To: AllColumns}, c)
 	}
 }
 
@@ -202,17 +203,19 @@ func (p *program) noteStores(targets, source cursor) {
 	for _, target := range list {
 		name := variableAt(&target)
 		v, parts := p.vars.find(name), target.takeName()
+		a := Assignment{To: name, local: true, Partly: len(list) > 1}
 		switch {
 		case p.isRow(name) && len(parts) > 1 && !slices.Contains(p.vars.labels, name):
 			include(&p.assigned, parts[1])
-			p.noteAssignment(parts[1], source, len(list) > 1)
+			a.To, a.local = parts[1], false
 			p.feed(parts[1], source)
 		case p.isRow(name), len(parts) > 1 && slices.Contains(p.vars.labels, name):
-			p.rowAssigned = true
+			p.rowAssigned, a.To, a.local = true, AllColumns, false
 			p.feed("", source)
 		case len(parts) > 1 || v == nil || !v.timeless && v.datatype != recordType:
 			p.feed("", source)
 		}
+		p.noteAssignment(a, source)
 	}
 }
 

@@ -147,6 +147,7 @@ func (p *program) declaration(c cursor) {
 		held = value{row: true}
 	}
 	carried := p.payloadOf(*c.next())
+	p.noteAssignment(Assignment{To: name[0], local: true}, *c.next())
 	if !timeless && t != recordType {
 		p.feed("", *c.next())
 	}

@@ -38,7 +38,7 @@ type Work struct {
 	Consulted []string // those that it reads other than for their day or hour, or AllColumns
 	Feeds     []Feed
 
-	Assignments []Assignment // of the Assigned
+	Assignments []Assignment // to the row
 
 	bodies           map[*function]*facts
 	callees          map[string][]string // by the names of functions

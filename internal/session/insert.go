@@ -30,6 +30,7 @@ func (s *session) offer(st *prepared.Statement) bool {
 	}
 	s.offering = offering{s, st}
 	s.request = s.requestFor(&s.offering, nil)
+	s.request.Loaded = s.watched.Loaded
 	if s.request.Waited = s.readDelay.take(); r.binds {
 		s.request.Bind = &s.bind
 	}

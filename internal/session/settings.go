@@ -156,6 +156,7 @@ func (s *session) setSettings(settings backend.Settings) {
 	s.deriveParsing()
 	s.published.application.Store(&name)
 	s.merger.SetSession(s.fullLogin(), backend.AsReported(settings, s.params), s.dialect)
+	s.merger.Follow(backend.FollowedBy(s.knows))
 }
 
 // roleSQL takes a setting that names a role, and the function that gives the present name of that role. The server

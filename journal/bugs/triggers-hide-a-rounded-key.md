@@ -9,17 +9,19 @@ Cases: `loss-trigger-that-also-makes-a-uuid-hides-its-rounded-key`, `loss-key-th
 **Fix.** `plain` lists a trigger's assignments, each with the columns and functions behind it. Three rules follow, which fail closed.
 
 - A column is an ID only if every assignment to it plainly has one, and so has its default. `random()` alone is none, since it may give one digit.
-- It has no time only if no assignment can give it one. A variable, a `CASE` or a replaced row can.
+- It has no time only if no assignment can give it one. A variable holds all that it is ever given.
 - Only a value that is compared as it was sent, and has one spelling, surely tells rows apart. If a key has others, its rows are also in a second, wider series without those.
 
 We first meant to keep only the wider series. But a row is held only if it came a grain after the last of its series, so a wider one can hold fewer rows.
 
 A unit is now in each of its rows' series whose grain is known to be over a millisecond. So such units keep their distance if their keys only overlap, and from single rows.
 
-**Cost.** More tables are one series: those whose trigger reads the running clock and makes a key's ID through a variable or of `random()` alone, and those with a rounded time beside a computed part. After a stall, their rows that came over a millisecond apart get a commit each.
+The same guess held rows back under a key with no time at all, if a trigger made a slug and also stamped another column. After a pause of 5 s, such a tenant's inserts stayed 5 s late. A model testing merged statements found that.
+
+**Cost.** More tables are one series: those whose trigger makes a key of the running clock and of `random()` alone, or of an ID in a variable, and those with a rounded time beside a computed part. After a stall, their rows that came over a millisecond apart get a commit each.
 
 **Left.** With a shorter or unknown grain, units in each row's series [stalled with no fault](rounded-keys-were-found-by-a-list.md). And under an unknown grain, a connection that was just held cannot be told from a client that never rests, which must lose its distance. Nothing new was built for either.
 
-**Tests.** The cases; `TestTriggersAndSpellingsHideNoRoundedKey`, all 19 of whose forms lost a row without the fix; `TestRowsWhoseTriggerMakesAnIDAreNotHeldApart`.
+**Tests.** The cases; `TestTriggersAndSpellingsHideNoRoundedKey`, all 19 of whose forms lost a row without the fix; `TestRowsWhoseTriggerMakesATimelessKeyAreNotHeldApart`.
 
 The cases of this kind slept between two sends, so a busy node or server could still read both in one grain. They now wait until each write has been read, or directly answered, and sleep then.

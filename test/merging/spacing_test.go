@@ -123,15 +123,17 @@ func TestTriggersAndSpellingsHideNoRoundedKey(t *testing.T) {
 }
 
 // Each trigger also stamps its row with the running clock, which cannot make two keys meet.
-func TestRowsWhoseTriggerMakesAnIDAreNotHeldApart(t *testing.T) {
+func TestRowsWhoseTriggerMakesATimelessKeyAreNotHeldApart(t *testing.T) {
 	eachNamed(t, map[string]string{
-		"a UUID":      "NEW.id := gen_random_uuid()",
-		"if missing":  "IF NEW.id IS NULL THEN NEW.id := sortable(); END IF",
-		"of a serial": "NEW.id := NEW.n || to_char(clock_timestamp(), 'SSSS')",
+		"a UUID":         "NEW.id := gen_random_uuid()",
+		"if missing":     "IF NEW.id IS NULL THEN NEW.id := sortable(); END IF",
+		"a slug":         "v := CASE WHEN NEW.k > 0 THEN 'a' ELSE 'b' END; NEW.id := v || NEW.n",
+		"a replaced row": "NEW.at := clock_timestamp(); RETURN coalesce(NEW, OLD)",
+		"of a serial":    "NEW.id := NEW.n || to_char(clock_timestamp(), 'SSSS')",
 	}, func(t *testing.T, body string) {
 		schema := []string{`CREATE FUNCTION sortable() RETURNS text RETURN clock_timestamp()::text || gen_random_uuid();
 			CREATE TABLE t (k int, id text UNIQUE, n bigserial, at timestamptz); GRANT ALL ON t, t_n_seq TO writer;
-			CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN ` + body + `; NEW.at := clock_timestamp(); RETURN NEW; END$$;
+			CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$DECLARE v text; BEGIN ` + body + `; NEW.at := clock_timestamp(); RETURN NEW; END$$;
 			CREATE TRIGGER fill BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION fill()`}
 		eachStage(t, schema, expectNotHeldApart)
 	})

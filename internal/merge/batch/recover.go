@@ -28,7 +28,7 @@ const (
 	NoFault Cause = iota
 	// TooLong means that the flush was stopped for the time that it took.
 	TooLong
-	// Unwritable means that the server could take no row, as when its disk is full.
+	// Unwritable means that the server could take no row, as when its disk is full or its defaults have changed.
 	Unwritable
 	// TooWide means that the node could not hold the rows' replies.
 	TooWide

@@ -82,7 +82,7 @@ func (p *program) alone(r *Row, lockWait time.Duration) {
 	} else {
 		p.call(&aloneSetUp, settings...)
 	}
-	if follows {
+	if p.testDefaults(r); follows {
 		p.awaitClaims(r)
 	}
 	if shape.Plan.Table.Deferred { // so that a wait for its check is known as one

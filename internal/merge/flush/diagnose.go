@@ -115,6 +115,8 @@ func (p *program) diagnose(f *failure) batch.Failure {
 		return batch.Failure{Cause: batch.NoFault}
 	case inClass(e, classTransactionState, classResources, classSystem) && e.Code != codeOutOfMemory:
 		return batch.Failure{Cause: batch.Unwritable}
+	case s.role == forDefaults && e.Code == codeCheckFailed:
+		return batch.Failure{Cause: batch.Unwritable}
 	case s.role == forAge && e.Code != codeCheckFailed && e.Code != wire.CodeCancelled: // as without the right to read the clock
 		return batch.Failure{Cause: batch.Unwritable}
 	case s.role == forAge, p.timedOut(e) && (s.role != forRows || s.encoding != Own):

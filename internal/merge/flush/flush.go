@@ -138,6 +138,7 @@ func (p *program) setUp() {
 		p.call(&readCommitted)
 	}
 	p.limitTime()
+	p.testDefaults(p.rows...)
 	if p.job.LockWait != p.backend.patience.Lock {
 		p.set("lock_timeout", milliseconds(p.job.LockWait))
 	}

@@ -62,6 +62,7 @@ const (
 	forLock       // of its rows' table
 	forTurn       // at that
 	forClaims
+	forDefaults
 	forLook      // at the server's locks
 	forSequences // of several tables
 	forCheck     // of its table

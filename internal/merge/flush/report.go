@@ -44,16 +44,12 @@ func (p *program) conclude(tables []*Table, onRow func(*program, *step) error) {
 	p.query(last, at)
 }
 
-// readLoaded passes on the news of a reload, which the rows' clients must get with their answers.
 func readLoaded(p *program, _ *step) error {
 	v := p.values
 	if len(v) != 5 || len(v[1]) != 8 || len(v[4]) != 8 {
 		return errMismatch
 	}
-	if b, loaded := p.backend, int64(binary.BigEndian.Uint64(v[4])); loaded != b.loaded && b.conn.NoteLoaded != nil {
-		b.loaded = loaded
-		b.conn.NoteLoaded(loaded)
-	}
+	p.backend.noteLoaded(v[4])
 	return nil
 }
 

@@ -69,6 +69,7 @@ type Original struct {
 	PlanMode string
 	// SearchPath is its client's, if the backend has NeutralPath.
 	SearchPath string
+	Defaults   Defaults
 }
 
 // NeutralPath is the search_path of flushes whose clients have different ones.

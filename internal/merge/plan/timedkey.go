@@ -177,14 +177,13 @@ func (b *builder) mayHoldTime(c *column) bool {
 		return own(c)
 	}
 	return b.sharesCode || slices.ContainsFunc(b.ingredients(c), func(from *column) bool {
-		assignments, complete := b.assignmentsOf(from)
-		return own(from) || !complete || slices.ContainsFunc(assignments, func(a plain.Assignment) bool { return a.Vague || hasAny(a.Calls, runningClocks) })
+		return own(from) || slices.ContainsFunc(b.assignmentsOf(from), func(a plain.Assignment) bool { return a.Opaque || hasAny(a.Calls, runningClocks) })
 	})
 }
 
 // isID reports whether a column surely has a drawn or random part. Holding such rows back would only slow them.
 func (b *builder) isID(c *column) bool {
-	if assignments, _ := b.assignmentsOf(c); assignments != nil {
+	if slices.ContainsFunc(b.assignmentsOf(c), func(a plain.Assignment) bool { return a.To == c.Name }) {
 		return b.getsID(c) && (c.sql == "NULL" || b.startsAsID(c))
 	}
 	return b.startsAsID(c)
@@ -197,12 +196,12 @@ func (b *builder) startsAsID(c *column) bool {
 
 // getsID reports whether triggers assign IDs to a column, and nothing else.
 func (b *builder) getsID(c *column) bool {
-	assignments, _ := b.assignmentsOf(c)
+	assignments := b.assignmentsOf(c)
 	isID := func(name string) bool {
 		return b.columns[name] != nil && !b.columns[name].changed && b.startsAsID(b.columns[name])
 	}
 	return assignments != nil && !b.temporal(c.base.Type) && !slices.ContainsFunc(assignments, func(a plain.Assignment) bool {
-		return a.Vague || !makesID(func(names ...string) bool { return hasAny(a.Calls, names) }) && !slices.ContainsFunc(a.From, isID)
+		return a.Partly || !makesID(func(names ...string) bool { return hasAny(a.Calls, names) }) && !slices.ContainsFunc(a.From, isID)
 	})
 }
 

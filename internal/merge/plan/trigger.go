@@ -146,27 +146,25 @@ func (b *builder) vetAssigned(key []string) {
 	}
 }
 
-// assignmentsOf returns the places at which triggers change a column, and whether they do so in no other way.
-func (b *builder) assignmentsOf(c *column) (list []plain.Assignment, complete bool) {
-	complete = true
+// assignmentsOf returns the places at which triggers may change a column.
+func (b *builder) assignmentsOf(c *column) (list []plain.Assignment) {
 	for _, t := range b.triggers() {
 		switch work := b.functionOf(t).Work; {
 		case !t.Before || !t.ForRow || !c.changed:
-		case work == nil:
-			complete = complete && !b.temporalOID(c.Type)
-		default:
-			complete = complete && !work.Has(plain.Replaces)
-			list = append(list, slices.DeleteFunc(slices.Clone(work.Assignments), func(a plain.Assignment) bool { return a.To != c.Name })...)
+		case work != nil:
+			list = append(list, slices.DeleteFunc(slices.Clone(work.Assignments), func(a plain.Assignment) bool { return a.To != c.Name && a.To != plain.AllColumns })...)
+		case b.temporalOID(c.Type):
+			list = append(list, plain.Assignment{To: c.Name, Opaque: true})
 		}
 	}
-	return list, complete
+	return list
 }
 
 // ingredients returns c, and the columns of which triggers plainly make its value.
 func (b *builder) ingredients(c *column) []*column {
 	all := []*column{c}
 	for next := 0; next < len(all); next++ {
-		assignments, _ := b.assignmentsOf(all[next])
+		assignments := b.assignmentsOf(all[next])
 		for _, from := range b.row {
 			if !slices.Contains(all, from) && slices.ContainsFunc(assignments, func(a plain.Assignment) bool { return slices.Contains(a.From, from.Name) }) {
 				all = append(all, from)
@@ -176,15 +174,10 @@ func (b *builder) ingredients(c *column) []*column {
 	return all
 }
 
-// slotsBehind returns the slots of c's ingredients, and of all that its triggers consult if those are not all.
+// slotsBehind returns the slots of c's ingredients.
 func (b *builder) slotsBehind(c *column) (slots []int) {
-	assignments, complete := b.assignmentsOf(c)
-	vague, ingredients := !complete || slices.ContainsFunc(assignments, func(a plain.Assignment) bool { return a.Vague }), b.ingredients(c)
-	for _, from := range b.row {
-		consults := func(work *plain.Work) bool { return slices.Contains(work.Consulted, from.Name) }
-		if slices.Contains(ingredients, from) || vague && slices.ContainsFunc(b.works, consults) {
-			slots = append(slots, from.slots...)
-		}
+	for _, from := range b.ingredients(c) {
+		slots = append(slots, from.slots...)
 	}
 	return slots
 }

@@ -23,6 +23,8 @@ type Profile struct {
 	IdleSessionTimeout       time.Duration
 	SynchronousCommit        string
 
+	Loaded int64 // it has the effect of all reloads up to this value of backend.LoadedSQL
+
 	reloads *Reloads
 	read    uint64 // its count before the profile was read
 }
@@ -106,9 +108,10 @@ func reportedAsIs(name string) bool {
 }
 
 func (p *Profiles) load(key profileKey) (profile *Profile, err error) {
+	loaded := p.reloads.latest()
 	err = p.lookUp(key.login, key.settings, func(ctx context.Context, conn *backend.Conn) error {
 		if profile, err = readProfile(ctx, conn); err == nil {
-			profile.reloads, profile.read = p.reloads, key.reloads
+			profile.reloads, profile.read, profile.Loaded = p.reloads, key.reloads, loaded
 		}
 		return err
 	})

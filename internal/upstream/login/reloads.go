@@ -27,6 +27,12 @@ func (r *Reloads) Note(loaded int64) {
 	}
 }
 
+func (r *Reloads) latest() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.loaded
+}
+
 // NoteText is Note for the value as the server prints it.
 func (r *Reloads) NoteText(text string) {
 	loaded, _ := strconv.ParseInt(text, 10, 64) // the server has cast it to an integer

@@ -1,7 +1,6 @@
-"""A reload changes the server's TimeZone. Once a direct connection has the new zone, a client's next merged write can still be read in the old one, for about half a second.
+"""A reload changes the server's TimeZone. Once a direct connection has the new zone, a client's next merged write was still read in the old one, for about half a second.
 
 Control: the client waits until it has been told the new zone.
-Shows by chance.
 """
 
 from rig import CONTROL, main, same, until
@@ -20,6 +19,7 @@ def case(site):
     for zone in ["Asia/Tokyo", "America/Lima"] * 3:
         proxied.must(INSERT)
         server.sql(f"ALTER SYSTEM SET TimeZone = '{zone}'", "SELECT pg_reload_conf()")
+        assert until(lambda zone=zone: server.value("SHOW TimeZone") == zone)  # by then the server has signalled all of its backends
         for client in [direct, proxied] if CONTROL else [direct]:
             await_zone(client, zone)
         same(direct.must(INSERT), proxied.must(INSERT), "the stored time")
