@@ -35,7 +35,7 @@ Models that had not written the code tested 0.3.0, and then each group of fixes.
 - `from_sql` is false for a prepared `lastval()`. A user's own `pg_backend_pid()` is ignored. Notices can come on the other side of a RowDescription.
 - DDL during a backlog of rounded times gave 53000 twice.
 - A count of 0 may skip its barrier under `DISABLE MERGING`. Flushes that have `remote_apply` by a default can fill a role's limit. A transaction can wait for a pin that its own waiters hold.
-- Under a grain that is a millisecond or unknown, rounded keys can still meet in units whose keys only overlap; under an unknown one, also on a connection that has just been held. [Neither has a case](bugs/triggers-hide-a-rounded-key.md).
+- Under a grain that is a millisecond or unknown, rounded keys can still meet in units whose keys only overlap. That [has no case](bugs/triggers-hide-a-rounded-key.md).
 - DDL that gives a table code closes a flush's backend, which can end a client with an old password. A backend that holds a locked sequence's rows skips the test for its end.
 - Savepoints that the node answers keep `transaction_timeout` from starting. `EXPLAIN EXECUTE` shows the rewrite of `lastval()`. An added column that is named like an `ORDER BY` alias gives 42702.
 - `explain` says "Merged" for a literal `'now'`, and under `session_replication_role = replica`. A password login in a `PAUSE` seems to open a backend. After an `UPGRADE`, five old pins of 16 backends left room for one.

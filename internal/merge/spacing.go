@@ -47,6 +47,7 @@ type series struct {
 	running   []*place      // that have started, and have no outcome
 	nextAlone time.Duration // see staysInSeries
 	started   time.Duration
+	pace      time.Duration // the longest gap that a held row has ended since the last came
 	stored    time.Duration // no stored row has a later time
 }
 
@@ -62,7 +63,8 @@ type place struct {
 	keeps   time.Duration // its series, after it has left
 	space   time.Duration // that it keeps from the start of the row before, or zero
 
-	lone     bool          // no other came within a grain of it
+	lone     bool // no other came within a grain of it
+	held     bool
 	parked   time.Duration // for its present attempt
 	sent     time.Duration // last, or zero
 	meetings int
@@ -99,7 +101,7 @@ func (p *place) join() {
 	s, apart := p.engine.spacing.use(p.key), time.Hour
 	if s.last != nil {
 		apart = (p.arrived - s.last.arrived).Abs()
-		if p.grain == 0 && p.rested > 0 {
+		if p.grain == 0 && p.rested > 0 && apart <= s.pace+maxMargin { // the node may have made that distance
 			apart = min(apart, p.rested)
 		}
 	}
@@ -111,7 +113,7 @@ func (p *place) join() {
 	} else {
 		s.last.lone = false
 	}
-	p.series, s.last = s, p
+	p.series, s.last, s.pace = s, p, 0
 }
 
 // coarsestGrain returns a power of ten from a millisecond to a second. Behind a row that has waited all that time, it is any whole seconds.
@@ -148,7 +150,9 @@ func (p *place) mayStart() bool {
 	if s.waiting[0] == p && wait > 0 {
 		time.AfterFunc(wait, p.bell.ring)
 	}
-	return s.waiting[0] == p && wait <= 0
+	may := s.waiting[0] == p && wait <= 0
+	p.held = p.held || !may
+	return may
 }
 
 // setRunning also makes way for the next row. It needs the lock.
@@ -166,7 +170,11 @@ func (p *place) setRunning(running bool) {
 func (p *place) noteSent() {
 	defer p.lock()()
 	if p.sent = p.engine.now(); p.space > 0 {
-		p.series.started, p.series.booked = max(p.series.started, p.sent), nil
+		s := p.series
+		if p.held {
+			s.pace = max(s.pace, p.sent-s.started)
+		}
+		s.started, s.booked = max(s.started, p.sent), nil
 		p.setRunning(true)
 	}
 }
@@ -232,7 +240,7 @@ func joinFine(places []*place) (left []*place) {
 }
 
 // restedFor returns the time since a row of the client's was last held, or zero if none was. Under an unknown grain, its next row is apart from
-// others by no more than that. Otherwise clients that send without a pause would keep for ever a distance that the node has made.
+// others by no more than that, if it comes at its series' own pace. Otherwise clients that send without a pause would keep for ever a distance that the node has made.
 func (c *Client) restedFor() time.Duration {
 	if c.heldTill == 0 {
 		return 0

@@ -114,3 +114,37 @@ func TestClientsThatNeverRestLoseTheirDistance(t *testing.T) {
 		}
 	})
 }
+
+// A pool sends each reading on the connection that it has had back last, whose row may just have been held.
+func TestPooledReadingsKeepAnUnknownGrain(t *testing.T) {
+	const rows = 20
+	starts := make([]time.Duration, rows)
+	synctest.Test(t, func(t *testing.T) {
+		e := &Engine{began: time.Now(), spacing: spacing{byKey: map[seriesKey]*series{}}}
+		var clients sync.WaitGroup
+		var heldTill instant
+		for i := range rows {
+			time.Sleep(1200 * time.Millisecond)
+			c := &Client{engine: e, heldTill: heldTill.load()}
+			c.row.arrived = e.now()
+			p := &place{engine: e, bell: &bell{absentSession{}, make(chan struct{}, 1)}, arrived: e.now(), rested: c.restedFor()}
+			p.join()
+			clients.Go(func() {
+				defer p.leave()
+				time.Sleep(4*time.Second + time.Duration(i) - e.now())
+				if startInFlush(p); i > 0 {
+					heldTill.store(e.now())
+				}
+				starts[i] = e.now()
+				p.endAttempt(true, false)
+			})
+		}
+		clients.Wait()
+		time.Sleep(time.Second)
+	})
+	for i, start := range starts[1:] {
+		if start-starts[i] < time.Second {
+			t.Fatalf("rows start at %v and %v", starts[i], start)
+		}
+	}
+}

@@ -20,7 +20,7 @@ The same guess held rows back under a key with no time at all, if a trigger made
 
 **Cost.** More tables are one series: those whose trigger makes a key of the running clock and of `random()` alone, or of an ID in a variable, and those with a rounded time beside a computed part. After a stall, their rows that came over a millisecond apart get a commit each.
 
-**Left.** With a shorter or unknown grain, units in each row's series [stalled with no fault](rounded-keys-were-found-by-a-list.md). And under an unknown grain, a connection that was just held cannot be told from a client that never rests, which must lose its distance. Nothing new was built for either.
+**Left.** With a shorter or unknown grain, units in each row's series [stalled with no fault](rounded-keys-were-found-by-a-list.md). Nothing new was built for those.
 
 **Tests.** The cases; `TestTriggersAndSpellingsHideNoRoundedKey`, all 19 of whose forms lost a row without the fix; `TestRowsWhoseTriggerMakesATimelessKeyAreNotHeldApart`.
 
