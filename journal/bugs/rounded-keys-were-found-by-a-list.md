@@ -27,7 +27,19 @@ Two clients that send without a pause would have kept a distance of a second for
 | `loss-pooled-connection-that-was-held-sends-its-next-reading-into-the-backlog` | A pool's reuse of a connection looked like a client that never rests | That rule holds only under an unknown grain, where such a reading can still be lost, as under an epoch in seconds. The unit of a plain `date_trunc` is read again: `loss-pooled-readings-under-date-trunc-second-are-dropped-after-a-pause` |
 
 **Still open.** `loss-transactions-keyed-by-a-rounded-time-meet-after-a-stall`. A transaction's `now()` is fixed by its first statement, before the node can know what it will write. So only spacing all
-transactions that have waited for a backend would do, and by seconds. That is the third attempt of the first fix, for all work: it stalled the node at a grain of a millisecond. No new build was tried, and nothing is left to try for the kind.
+transactions that have waited for a backend would do, and by seconds. That is the third attempt of the first fix, for all work: it stalled the node at a grain of a millisecond.
+
+A later build, [spaced-transactions.patch](../spaced-transactions.patch), put each transaction whose first statement names `INSERT` in one series for its database, and had it book its start once it had a backend. On 18, on a very busy machine:
+
+| | Without | With it |
+|---|---|---|
+| The case: readings dropped of 200, where 1 to 5 were directly | 99 | 29, 57 and 58 |
+| 20 devices under a key in seconds, each 1.2 s apart in a pause: rows stored of 60 | 31 | 40 |
+| The backlog of 100 transactions on a table with no key, after a pause of 11 s | 0.5 s | 1.9 s |
+
+Probably a busy server still starts two in one millisecond, and a transaction cannot be sent again. And one series for all devices has the wrong grain. It was not kept.
+Left to try, for coarse keys and a transaction that begins with its insert: planning that insert as for merging, to find its own series. That would cost every such insert a study, and leave the rest of the kind.
+
 Rows on different nodes, and those that wait unread behind their own connection's last, are beyond any fix in a node.
 
 **Tests.** The cases, `TestGrainOfATimedKey` and `TestClientsThatNeverRestLoseTheirDistance`.
