@@ -83,7 +83,7 @@ func (k *Work) completeAssignments() {
 			continue
 		}
 		a.From, a.Calls, a.variables = slices.Clone(a.From), slices.Clone(a.Calls), slices.Clone(a.variables)
-		for next := 0; next < len(a.variables); next++ {
+		for next := 0; next < len(a.variables); next++ { //nolint:intrange // the list grows
 			for _, held := range all {
 				if held.local && held.To == a.variables[next] {
 					include(&a.From, held.From...)
@@ -93,7 +93,7 @@ func (k *Work) completeAssignments() {
 				}
 			}
 		}
-		for next := 0; next < len(a.Calls); next++ {
+		for next := 0; next < len(a.Calls); next++ { //nolint:intrange // the list grows
 			include(&a.Calls, k.callees[a.Calls[next]]...)
 		}
 		k.Assignments = append(k.Assignments, a)
