@@ -26,7 +26,9 @@ func (n *node) follow(_ context.Context, d directive) (obeyed bool, _ error) {
 	n.process.Meet(d.Kin...)
 	if d.Upstream == "" {
 		n.followRoutes(config.RoutesOf(d.Settings))
-		n.followSettings()
+		if !d.Unread {
+			n.followSettings()
+		}
 		n.behind = false
 		for name, value := range n.cfg.Load().Values() {
 			theirs, known := d.Settings[name]

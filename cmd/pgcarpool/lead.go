@@ -26,6 +26,7 @@ type directive struct {
 	Appointment backend.Appointment
 
 	Settings map[string]string
+	Unread   bool // the leader has not read the files now, so they may hold what no reload has taken
 }
 
 // leadership is this process's place in that.
@@ -53,10 +54,11 @@ func (n *node) takeLead() error {
 		n.log.Error("an older process cannot take new clients, since the settings have changed in a way that needs a restart")
 		return errors.New("its settings are out of date")
 	}
+	again := n.term.Load() != 0
 	n.newest = max(time.Now().UnixNano(), n.newest+1)
 	n.chooseAlone()
 	go func() { // no question is passed on until the handover has ended
-		n.lead()
+		n.lead(again)
 		n.closeLed.Do(func() { close(n.led) })
 	}()
 	return nil
@@ -78,13 +80,16 @@ func (n *node) awaitLed(ctx context.Context) {
 }
 
 // lead returns once the other processes have this one's settings and primaries.
-func (n *node) lead() {
+func (n *node) lead(unread bool) {
 	n.directing.Lock()
 	defer n.directing.Unlock()
 	ctx := context.Background()
-	deaf, err := n.direct(ctx, directive{Settings: n.cfg.Load().Values()})
+	deaf, err := n.direct(ctx, directive{Settings: n.cfg.Load().Values(), Unread: unread})
 	if err == nil && len(deaf) > 0 {
-		if err = n.reloadDeaf(ctx, deaf); !n.mixed.Swap(true) {
+		if !unread {
+			err = n.reloadDeaf(ctx, deaf)
+		}
+		if !n.mixed.Swap(true) {
 			go n.watchDeaf(deaf)
 		}
 	}

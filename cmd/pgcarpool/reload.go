@@ -13,7 +13,7 @@ func (n *node) reload() ([]string, error) {
 	}
 	needRestart, err := n.reloadAlone(insist)
 	if err == nil {
-		n.lead()
+		n.lead(false)
 	}
 	return needRestart, err
 }

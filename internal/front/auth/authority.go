@@ -50,7 +50,8 @@ func (s storedPassword) admits(secret backend.Secret) bool {
 const (
 	maxCached = 10000 // logins, and stored passwords
 
-	mayReadSQL = "SELECT pg_catalog.bool_and(pg_catalog.has_column_privilege('pg_catalog.pg_authid', c, 'SELECT')) " +
+	// mayReadSQL names the role, so that it fails for one that has been dropped.
+	mayReadSQL = "SELECT pg_catalog.bool_and(pg_catalog.has_column_privilege(CURRENT_USER, 'pg_catalog.pg_authid', c, 'SELECT')) " +
 		"FROM pg_catalog.unnest('{rolname,rolpassword,rolvaliduntil}'::pg_catalog.text[]) c"
 	storedSQL = "SELECT CASE WHEN rolpassword IS NULL THEN '" + noPassword + "' WHEN rolvaliduntil < pg_catalog.now() THEN 'expired' " +
 		"ELSE rolpassword END FROM pg_catalog.pg_authid WHERE rolname = $1"

@@ -63,7 +63,7 @@ type Process struct {
 	lineage   lineage   // read only from a server that is not the known primary
 	born      time.Time // likewise: when it started, by this machine's clock
 	stopped   time.Time // likewise: see Start
-	promoted  time.Time // likewise: see drill.go
+	promoted  span      // likewise: see drill.go
 	sealed    bool      // likewise: see seal.go
 	blind     bool      // its login has a value of its own that hides whether the server is read-only
 	cancelKey []byte
@@ -71,6 +71,7 @@ type Process struct {
 	resumed       resumption // see history.go
 	recovered     time.Time  // in an earlier run, or since
 	hidesProgress bool
+	hidesRoles    bool
 	tally         tally
 	hidesTally    bool
 

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -11,20 +12,53 @@ import (
 // fenceDelay is how long after a promotion an operator may stop the old primary at no cost.
 const fenceDelay = 2 * time.Second
 
+// reportLife is how often the other hosts are asked, so that a node which cannot read the date of a drill has seen it in time.
+const reportLife = 30 * time.Second
+
 var (
 	errForked = errors.New("it was promoted beside the working primary, and lacks later transactions of that" + toReplace)
 	errEarly  = errors.New("it was promoted beside the working primary, which has connect-timeout to come back")
 )
 
-// datePromotion gives c the earliest time that any login to its run has shown, since each checkpoint writes that file too.
-func (u *Upstream) datePromotion(c *Conn) {
-	if earlier, met := u.promotions.LoadOrStore(c.appointment(), c.promoted); met {
-		c.promoted = earlier.(time.Time)
+// span is when something has happened.
+type span struct{ earliest, latest time.Time }
+
+// promotion is the date that a host's timeline was first given.
+type promotion struct {
+	lineage
+	span
+}
+
+// promotionSQL gives the age of a timeline's history file, in whole seconds. It needs pg_monitor.
+const promotionSQL = alike + "SELECT max(date_part('epoch', now() - modification)::numeric) FROM pg_ls_waldir() WHERE name = '%08X.history'"
+
+// datePromotion takes a successor. Without its history file, the control file's time at the first login counts,
+// since each checkpoint and start writes that too. That login must be the proxy's own, which may have more rights.
+func (u *Upstream) datePromotion(c *Conn, own bool) error {
+	asked := time.Now()
+	row, err := c.readRow(fmt.Sprintf(promotionSQL, c.lineage.timeline), 1)
+	stored, _ := u.promotions.Load(c.server.address)
+	switch first, _ := stored.(promotion); {
+	case err != nil:
+		return err
+	case row != nil && row[0] != "":
+		written, err := secondsAgo(row[0])
+		if err != nil {
+			return err
+		} else if written.Before(c.promoted.latest) { // or it has been copied since
+			c.promoted = span{written.Add(-time.Since(asked)), written.Add(time.Second)}
+		}
+	case first.lineage == c.lineage:
+		c.promoted = first.span
+	case !own:
+		return errors.New("the role may not read when it was promoted, and the proxy's own login has yet to")
 	}
+	u.promotions.Store(c.server.address, promotion{c.lineage, c.promoted})
+	return nil
 }
 
 func (c *Conn) promotedBefore(t time.Time) bool {
-	return !c.promoted.IsZero() && t.Sub(c.promoted) > fenceDelay
+	return !c.promoted.latest.IsZero() && t.Sub(c.promoted.latest) > fenceDelay
 }
 
 // doubtsPromotion is objection for a server with a higher timeline. A promotion in a pause is a switchover.

@@ -78,7 +78,8 @@ func (c *Conn) readLineage() error {
 	row, err := c.readRow(systemSQL, 2)
 	if row != nil {
 		c.lineage.system = row[0]
-		c.promoted, err = secondsAgo(row[1])
+		c.promoted.latest, err = secondsAgo(row[1])
+		c.promoted.earliest = c.promoted.latest.Add(-time.Second)
 	}
 	if err != nil {
 		return err
@@ -116,7 +117,11 @@ func (u *Upstream) checkLineage(c *Conn, own bool) error {
 	if err := c.readLineage(); err != nil {
 		return err
 	}
-	u.datePromotion(c)
+	if primary.address != "" && primary.address != c.server.address && c.lineage.succeeds(newest) {
+		if err := u.datePromotion(c, own); err != nil {
+			return err
+		}
+	}
 	if err := c.readResumed(); err != nil {
 		return err
 	}

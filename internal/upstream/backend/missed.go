@@ -41,39 +41,30 @@ var (
 	errBothUsed  = fmt.Errorf("a node has used the older timeline after the later one, so %w%s", errContested, toSettle)
 )
 
-// promotionSQL gives the age of a timeline's history file, in whole seconds. It needs pg_monitor.
-const promotionSQL = alike + "SELECT max(date_part('epoch', now() - modification)::numeric) FROM pg_ls_waldir() WHERE name = '%08X.history'"
-
-// readPromotion narrows down when c's server was promoted. Its control file tells that only until the next checkpoint or start.
-func (c *Conn) readPromotion() (earliest, latest time.Time, err error) {
-	earliest, latest = c.promoted.Add(-time.Second), c.promoted
-	asked := time.Now()
-	row, err := c.readRow(fmt.Sprintf(promotionSQL, c.lineage.timeline), 1)
-	if row == nil || row[0] == "" {
-		return earliest, latest, err
-	}
-	written, err := secondsAgo(row[0])
-	if err == nil && written.Before(latest) {
-		earliest, latest = written.Add(-time.Since(asked)), written.Add(time.Second)
-	}
-	return earliest, latest, err
+// report is a host's latest word on what it is.
+type report struct {
+	generation uint64
+	at         time.Time
 }
 
-func (u *Upstream) hasTold(address string, generation uint64) bool {
-	last, _ := u.told.Load(address)
-	return last == generation
+func (u *Upstream) lastReport(address string) report {
+	stored, _ := u.told.Load(address)
+	last, _ := stored.(report)
+	return last
 }
 
-// reconsider takes the first answer of a host since the primary was chosen. It reports whether the node should move there.
+func (u *Upstream) noteReport(address string, generation uint64) {
+	u.told.Store(address, report{generation, time.Now()})
+}
+
+// reconsider takes a host's word, of which only the first since the primary was chosen counts. It reports whether the node should move there.
 func (u *Upstream) reconsider(ctx context.Context, a answer, generation uint64) (move bool) {
-	var earliest, latest time.Time
+	if u.lastReport(a.address).generation == generation {
+		u.noteReport(a.address, generation)
+		return false
+	}
 	successor := a.conn != nil && u.succeeds(a.conn)
 	if successor {
-		ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
-		defer cancel()
-		if a.conn.within(ctx, func() (err error) { earliest, latest, err = a.conn.readPromotion(); return err }) != nil {
-			return false
-		}
 		u.lookBack(ctx)
 	}
 	u.mu.Lock()
@@ -82,13 +73,13 @@ func (u *Upstream) reconsider(ctx context.Context, a answer, generation uint64) 
 	switch {
 	case generation != u.Generation():
 		return false
-	case !successor, slices.Contains(u.former, a.conn.place()), run.Preceded.Sub(latest) > fenceDelay:
-	case u.contest.By == "" && earliest.Before(run.Born) && run.Stopped.Sub(latest) <= fenceDelay && 0 < kept.xid && kept.xid <= run.XID:
+	case !successor, slices.Contains(u.former, a.conn.place()), a.conn.promotedBefore(run.Preceded):
+	case u.contest.By == "" && a.conn.promoted.earliest.Before(run.Born) && !a.conn.promotedBefore(run.Stopped) && 0 < kept.xid && kept.xid <= run.XID:
 		return true
-	case latest.Before(run.Born):
+	case a.conn.promoted.latest.Before(run.Born):
 		u.contest = Contest{u.place(), a.address}
 	}
-	u.told.Store(a.address, generation)
+	u.noteReport(a.address, generation)
 	return false
 }
 

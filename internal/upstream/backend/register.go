@@ -46,6 +46,7 @@ func (r register) path(system string) string {
 type entry struct {
 	Appointment
 	Turn     uint64 `json:",omitempty"` // orders the entries of all lists; an older version wrote none
+	Since    uint64 `json:",omitempty"` // an earlier turn, since which nodes have only started there again
 	First    bool   `json:",omitempty"` // only nodes that list no earlier primary have started there, and none has moved there
 	Back     bool   `json:",omitempty"` // a node has gone back there from another of its hosts
 	Outlived uint64 `json:",omitempty"` // a node still used it after this turn
@@ -88,7 +89,8 @@ func (u *Upstream) followers(a Appointment) (later []entry, left bool) {
 		switch {
 		case e.is(a):
 			later, left, outlived = nil, true, e.Outlived
-		case e.Turn <= outlived && u.mayBeOutlived(e), a.lineage().succeeds(e.lineage()) && !e.Back && (!left || e.Address == a.Address):
+		case e.Turn <= outlived && u.mayBeOutlived(e), e.Since != 0 && e.Since <= outlived && !u.Lists(e.Address):
+		case a.lineage().succeeds(e.lineage()) && !e.Back && (!left || e.Address == a.Address):
 		case e.Address == a.Address:
 			later = nil
 		case e.lineage().succeeds(a.lineage()):
@@ -104,8 +106,8 @@ func (u *Upstream) followers(a Appointment) (later []entry, left bool) {
 // If all other hosts say that they take no writes, the operator has gone back.
 func (u *Upstream) outdated(c *Conn, answers []answer) bool {
 	later, left := u.followers(c.appointment())
-	return len(later) > 0 && !c.sealed && slices.ContainsFunc(answers, func(a answer) bool {
-		return left && !a.tells() || a.conn != nil && later[len(later)-1].is(a.conn.appointment()) && a.conn.server.started != c.server.started
+	return len(later) > 0 && slices.ContainsFunc(answers, func(a answer) bool {
+		return left && !c.sealed && !a.tells() || a.conn != nil && later[len(later)-1].is(a.conn.appointment()) && a.conn.server.started != c.server.started
 	})
 }
 
@@ -164,7 +166,11 @@ func (u *Upstream) note(a Appointment, moved bool) {
 	for _, e := range u.entries(a.System) {
 		if next.Turn, news = e.Turn+1, news || !e.is(a); e.is(a) {
 			next.First, next.Back = next.First && e.First, next.Back || e.Back && len(later) == 0
+			next.Since, next.Outlived = cmp.Or(e.Since, e.Turn), e.Outlived
 		}
+	}
+	if moved {
+		next.Since = 0
 	}
 	primaries := slices.DeleteFunc(u.registered(a.System), func(e entry) bool { return e.is(a) })
 	if err := u.register.write(a.System, append(primaries, next), several || news); err != nil && several {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 )
 
 // This file looks at the other hosts while the primary answers.
@@ -35,6 +36,9 @@ func (u *Upstream) noteAnswer(ctx context.Context, a answer) answer {
 	if ctx.Err() == nil {
 		u.dead.Store(a.address, isTimeout(a.err))
 	}
+	if errors.Is(a.err, errInRecovery) {
+		u.promotions.Delete(a.address)
+	}
 	return a
 }
 
@@ -50,9 +54,12 @@ func (a answer) tells() bool { return a.conn != nil || errors.Is(a.err, ErrNotPr
 // and whether the node has missed a promotion.
 func (u *Upstream) Scout(ctx context.Context, moved func()) {
 	generation, blind := u.Generation(), u.blind.Load()
-	unknown := func(address string) bool { return !u.config.Standby && !u.hasTold(address, generation) }
-	u.visit(ctx, func(address string) bool { return generation > 0 && (blind || u.isDead(address) || unknown(address)) }, func(a answer) {
-		if blind && a.conn != nil && u.succeeds(a.conn) || a.tells() && unknown(a.address) && u.reconsider(ctx, a, generation) {
+	due := func(address string) bool {
+		last := u.lastReport(address)
+		return !u.config.Standby && (last.generation != generation || time.Since(last.at) > reportLife)
+	}
+	u.visit(ctx, func(address string) bool { return generation > 0 && (blind || u.isDead(address) || due(address)) }, func(a answer) {
+		if blind && a.conn != nil && u.succeeds(a.conn) || a.tells() && due(a.address) && u.reconsider(ctx, a, generation) {
 			u.lookBack(ctx)
 			if _, err := u.enrol(ctx, a.conn, a.index, generation); err == nil {
 				moved()

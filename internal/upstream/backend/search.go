@@ -15,6 +15,7 @@ type DialOptions struct {
 	Params   Settings  // further startup parameters
 	MayMove  bool      // the operator allows the node to leave its cluster for another
 	PausedAt time.Time // since when
+	Planned  bool      // the primary has been away since a pause
 	Patient  bool      // it is for connected clients, who wait out a failover
 	visits   bool
 }
@@ -86,7 +87,7 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 	if err == nil {
 		best, err = s.choose(answers)
 	}
-	if err == nil && !s.settledBy(best) && !s.isSuccessor(best) && !s.MayMove && u.register != "" {
+	if err == nil && !s.settledBy(best) && !s.isSuccessor(best) && !s.MayMove && !s.Planned && u.register != "" {
 		if err = u.awaitRecoveries(answers); err != nil {
 			best = answer{}
 		}
@@ -113,7 +114,7 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 	c, err := u.enrol(ctx, best.conn, best.index, generation)
 	for _, a := range answers {
 		if err == nil && a.tells() && c.Generation != generation {
-			u.told.Store(a.address, c.Generation)
+			u.noteReport(a.address, c.Generation)
 		}
 	}
 	return c, err

@@ -64,7 +64,7 @@ type Upstream struct {
 
 	blindToLoss sync.Once // for a warning
 	dead        sync.Map  // the addresses whose latest dial has timed out
-	told        sync.Map  // for each address, the latest generation in which it has said what it is
+	told        sync.Map  // the report of each address
 	promotions  sync.Map  // see datePromotion
 	herald      Herald
 	register    register

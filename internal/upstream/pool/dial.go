@@ -82,7 +82,10 @@ func (p *Pool) run(d *dial) {
 	if d.victim != nil {
 		d.victim.conn.Quit()
 	}
-	options := backend.DialOptions{Params: d.params, MayMove: d.paused, PausedAt: d.pausedAt, Patient: !d.request.fresh || d.request.gentle && d.request.queue.defaults != nil}
+	options := backend.DialOptions{
+		Params: d.params, MayMove: d.paused, PausedAt: d.pausedAt, Planned: p.stillSince.Load() != 0,
+		Patient: !d.request.fresh || d.request.gentle && d.request.queue.defaults != nil,
+	}
 	conn, err := p.logInOrRotate(d, options)
 	if p.kinMakeRoom(d.slot.group.key, err) {
 		conn, err = p.logInOrRotate(d, options)

@@ -80,6 +80,9 @@ func (p monitored) Checked(conn *backend.Conn, loaded string, due time.Time) (ti
 	if err := p.vacate(conn); err != nil {
 		return due, err
 	}
+	if p.dropReplaced(conn) {
+		return due, nil
+	}
 	if p.reloads.NoteText(loaded); time.Until(due) > 0 && isNodeName(conn.Param(backend.ApplicationName)) {
 		return due, nil
 	}
@@ -102,18 +105,37 @@ func (p monitored) Vacate(ctx context.Context) {
 func (p *Pool) vacate(conn *backend.Conn) error {
 	vacates, err := p.upstream.Vacates(p.ctx, conn, p.Paused())
 	if vacates && err == nil {
-		p.closeOwn()
+		p.closeOwn(anySlot)
 	}
 	return err
 }
 
-func (p *Pool) closeOwn() {
+// dropReplaced closes the node's own backends whose role has been made anew, and reports whether conn is one.
+func (p *Pool) dropReplaced(conn *backend.Conn) (dropped bool) {
+	roles := map[string]bool{}
+	p.mu.Lock()
+	for _, s := range p.slots {
+		if s.kind == backend.Own && s.conn != nil && p.current(s) {
+			roles[s.conn.Role()] = true
+		}
+	}
+	p.unlock()
+	for role := range roles {
+		if p.upstream.Replaced(p.ctx, conn, role) {
+			p.closeOwn(func(s *slot) bool { return s.conn != nil && s.conn.Role() == role })
+			dropped = dropped || role == conn.Role()
+		}
+	}
+	return dropped
+}
+
+func (p *Pool) closeOwn(chosen func(*slot) bool) {
 	p.mu.Lock()
 	defer p.unlock()
 	for _, s := range p.slots {
-		s.spent = s.spent || s.kind == backend.Own
+		s.spent = s.spent || s.kind == backend.Own && chosen(s)
 	}
-	p.closeIdle(func(s *slot) bool { return s.kind == backend.Own })
+	p.closeIdle(func(s *slot) bool { return s.kind == backend.Own && s.spent })
 }
 
 // unchecked judges a check that got no backend. A node whose backends are all busy is still serving.
