@@ -53,14 +53,18 @@ func (u *Upstream) lastReport(address string) report {
 	return last
 }
 
-func (u *Upstream) noteReport(address string, generation uint64) {
-	u.told.Store(address, report{generation, time.Now()})
+func (u *Upstream) noteReports(generation uint64, answers ...answer) {
+	for _, a := range answers {
+		if a.tells() {
+			u.told.Store(a.address, report{generation, time.Now()})
+		}
+	}
 }
 
 // reconsider takes a host's word, of which only the first since the primary was chosen counts. It reports whether the node should move there.
 func (u *Upstream) reconsider(ctx context.Context, a answer, generation uint64) (move bool) {
 	if u.lastReport(a.address).generation == generation {
-		u.noteReport(a.address, generation)
+		u.noteReports(generation, a)
 		return false
 	}
 	successor := a.conn != nil && u.succeeds(a.conn)
@@ -79,7 +83,7 @@ func (u *Upstream) reconsider(ctx context.Context, a answer, generation uint64) 
 	case a.conn.promoted.latest.Before(run.Born):
 		u.contest = Contest{u.place(), a.address}
 	}
-	u.noteReport(a.address, generation)
+	u.noteReports(generation, a)
 	return false
 }
 

@@ -112,10 +112,8 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 		u.lookBack(ctx)
 	}
 	c, err := u.enrol(ctx, best.conn, best.index, generation)
-	for _, a := range answers {
-		if err == nil && a.tells() && c.Generation != generation {
-			u.noteReport(a.address, c.Generation)
-		}
+	if err == nil && c.Generation != generation {
+		u.noteReports(c.Generation, answers...)
 	}
 	return c, err
 }
