@@ -170,6 +170,9 @@ func (s *session) account(summary *classify.Summary, v *plain.Verdict) {
 	s.noteAssigned(summary, &v.State)
 	s.noteNameReset(summary, &v.State)
 	s.noteCompiled(v)
+	if summary.CreatesDatabase {
+		s.lease.StandAlone()
+	}
 	if l.reach.Kinds.Has(plain.Temporary|plain.Definitions) && (summary.Runs || summary.Has(classify.Copy)) { // no proof may see the new table
 		l.reach.Kinds |= plain.Draws | plain.DrawsAny
 	}

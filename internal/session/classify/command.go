@@ -171,6 +171,7 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 		if sc.form, sc.creates = definition, true; c.is("schema") && sc.depth == 0 {
 			sc.add(CreateSchema)
 		}
+		sc.out.CreatesDatabase = sc.out.CreatesDatabase || c.is("database")
 		c.take("or", "replace")
 		sc.routine = c.is("function") || c.is("procedure")
 	case "alter", "drop", "grant", "revoke", "reassign", "import", "refresh", "comment", "security", "reindex":

@@ -22,6 +22,7 @@ type Backend interface {
 	Rouse(ctx context.Context) error
 	Irreplaceable(ctx context.Context) bool
 	Plenty() bool
+	StandAlone()
 	Renewable(ctx context.Context) bool
 }
 
@@ -120,6 +121,9 @@ func (l *Lease) Irreplaceable(ctx context.Context) bool { return l.backend.Irrep
 
 // Plenty reports whether a backend that is Counted may stay so without need.
 func (l *Lease) Plenty() bool { return l.backend.Plenty() }
+
+// StandAlone says that the client may be copying its own database.
+func (l *Lease) StandAlone() { l.backend.StandAlone() }
 
 // Renewable reports whether the backend's login can open another.
 func (l *Lease) Renewable(ctx context.Context) bool { return l.backend.Renewable(ctx) }

@@ -24,6 +24,7 @@ func (s *server) Renewable(context.Context) bool     { return false }
 func (s *server) Plenty() bool                       { return false }
 func (s *server) Rouse(context.Context) error        { return nil }
 func (s *server) PinWait(context.Context) error      { return nil }
+func (s *server) StandAlone()                        {}
 func (s *server) PinPastCap()                        {}
 func (s *server) Unpin()                             {}
 

@@ -41,6 +41,7 @@ type slot struct {
 	keeper  bool      // it had a look-up's plans when it last came back
 	pinned  bool
 	spent   bool      // it serves no further lease, as when its defaults are in doubt
+	alone   time.Time // see Lease.StandAlone
 	resting bool      // see Lease.Rest
 	ended   bool      // see noteEnd
 	missed  time.Time // when a census first missed its process

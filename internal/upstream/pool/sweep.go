@@ -43,6 +43,7 @@ func (p *Pool) sweep(now time.Time) {
 	p.shedPinWaiters(now)
 	p.sweepPause()
 	p.sweepBarred()
+	p.sweepTemplates(now)
 	p.glanceAfterWork(now)
 	for _, s := range p.slots {
 		if s.state == leased && now.Sub(s.since) > tendAfter {
