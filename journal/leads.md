@@ -21,23 +21,25 @@ Models that had not written the code tested 0.3.0, and then each group of fixes.
 | A `NOLOGIN` just after a restart ends open transactions | No bug. Only the client from before the restart was ended, as the restart itself does directly. One that had connected since went on |
 | Without a password look-up, logins meet a `CONNECTION LIMIT` | Confirmed, and [fixed](bugs/trial-logins-filled-a-limit.md) |
 | Inserts miss a domain's function losing `STRICT` | Confirmed where the check passes it NULL, and [fixed](bugs/domain-missed-a-function-losing-strict.md) |
+| A UTF8 client is told `search_path` in another encoding | Confirmed, and [fixed](bugs/path-was-reported-in-another-encoding.md) |
+| Under `exit_on_error`, a session outlives its error | Confirmed for merged rows, and [fixed](bugs/exit-on-error.md) |
+| Savepoints that the node answers keep `transaction_timeout` from starting | Confirmed, and [fixed](bugs/savepoints-put-off-their-begin.md) |
+| A session loses its empty temporary schema; `EXPLAIN` and `from_sql` show the rewriting of `lastval()` | Confirmed, and [open](bugs/temporary-schema-and-explain-differ.md) |
 
 ## Not yet followed
 
 - ts-postgres hung in drains, and was not compared with a direct connection. Slonik and postgrejs hang directly too.
-- A UTF8 client was told `search_path` in Shift JIS.
-- A session loses its empty temporary schema.
-- With a full lock table, an insert that passed through got 08007. Under `exit_on_error`, a session outlived its error.
+- With a full lock table, an insert that passed through got 08007.
 - A role with 10,000 memberships logs in eight times slower.
 - A refusing login trigger's notices are lost.
 - In campaigns with 12 backends or many upgrades, on overloaded cores, some requests waited 30 s. Under constant migrations and three zones, one load ran at half of 0.3.0's rate.
 - Campaigns report sessions that end with "has not run" outside any fault. In three of three that were traced, the request before had spanned a fault, which ends a direct session too.
-- `from_sql` is false for a prepared `lastval()`. A user's own `pg_backend_pid()` is ignored. Notices can come on the other side of a RowDescription.
+- A user's own `pg_backend_pid()` is ignored. Notices can come on the other side of a RowDescription.
 - DDL during a backlog of rounded times gave 53000 twice.
 - A count of 0 may skip its barrier under `DISABLE MERGING`. Flushes that have `remote_apply` by a default can fill a role's limit. A transaction can wait for a pin that its own waiters hold.
 - Under a grain that is a millisecond or unknown, rounded keys can still meet in units whose keys only overlap. That [has no case](bugs/triggers-hide-a-rounded-key.md).
 - DDL that gives a table code closes a flush's backend, which can end a client with an old password. A backend that holds a locked sequence's rows skips the test for its end.
-- Savepoints that the node answers keep `transaction_timeout` from starting. `EXPLAIN EXECUTE` shows the rewrite of `lastval()`. An added column that is named like an `ORDER BY` alias gives 42702.
+- An added column that is named like an `ORDER BY` alias gives 42702.
 - `explain` says "Merged" for a literal `'now'`, and under `session_replication_role = replica`. A password login in a `PAUSE` seems to open a backend. After an `UPGRADE`, five old pins of 16 backends left room for one.
 - Campaigns gave three 53000 across two pauses, and five 57P01 around `FINISH UPGRADE` and an eviction. None was traced.
 - A strict campaign on 18 (f0baf1f9; 99 faults, 310,000 confirmed rows) lost and doubled nothing. Besides known issues, it had a pipeline's 08006 and a read's 08007 that were not traced.

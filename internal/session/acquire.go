@@ -283,6 +283,7 @@ func (s *session) setUp(ctx context.Context, held *pool.Lease, n need) error {
 			return err
 		}
 	}
+	s.adoptSpellings()
 	return s.leadUpToTransaction(n)
 }
 

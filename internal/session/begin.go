@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
@@ -20,7 +21,7 @@ const maxBegin = 96
 
 func (s *session) deferBegin(sql string) {
 	s.lease.Begin()
-	s.begin, s.tx = sql, wire.TxOpen
+	s.begin, s.begunAt, s.tx = sql, plain.Now(), wire.TxOpen
 	s.opening, s.savepoints, s.beginBound, s.rolledBack = s.begin, nil, false, false
 }
 

@@ -42,7 +42,7 @@ func (h *habit) interrupt() {
 
 func (s *session) mayDock() bool {
 	return s.habit >= dockingHabit && s.between() && s.link == nil && s.listener == nil && s.idleTimeout == 0 &&
-		len(s.out) == 0
+		len(s.out) == 0 && !s.exitsOnError()
 }
 
 // stayDocked serves requests in the dock, and then the first that could not be served there.

@@ -111,6 +111,9 @@ func (s *session) answerInsert(r *request, st *prepared.Statement) (done bool, e
 		}
 		s.acknowledge(r, st, result.Description)
 		s.out = append(s.out, result.Notices...)
+		if s.exitsOnError() { // which no flush has
+			return true, s.refuse(withSeverity(result.Err, "FATAL"), true)
+		}
 		return true, s.refuse(withSeverity(result.Err, "ERROR"), true)
 	case merge.Uncertain:
 		s.m.metrics.ended.uncertain.Inc()

@@ -50,7 +50,7 @@ func (s *session) serveLocally() (done bool, err error) {
 		return false, err
 	}
 	if s.tx != wire.TxIdle && s.answerSavepoint(st) {
-		return true, s.finish(&s.current)
+		return true, s.finishSavepoint()
 	} else if s.tx != wire.TxIdle {
 		return s.endLocally(st)
 	}

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 
@@ -42,10 +44,10 @@ func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 		}
 		tag, s.savepoints = "SAVEPOINT", append(s.savepoints, making)
 	case at >= 0 && s.summaryOf(st).Recovers():
-		kept := s.savepoints[:at+1]
+		kept, begunAt := s.savepoints[:at+1], s.begunAt
 		s.lease.End()
 		s.deferBegin(s.opening)
-		tag, s.savepoints, s.missed, s.rolledBack = "ROLLBACK", kept, false, true
+		tag, s.savepoints, s.missed, s.rolledBack, s.begunAt = "ROLLBACK", kept, false, true, begunAt
 	case at >= 0 && open:
 		tag, s.savepoints = "RELEASE", s.savepoints[:at]
 	default:
@@ -55,6 +57,15 @@ func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 	s.acknowledge(r, st, noResult)
 	s.appendResult(r, nil, nil, tag)
 	return true
+}
+
+// finishSavepoint ends that request. A run of them leaves no pause, and must not put the BEGIN off for good.
+func (s *session) finishSavepoint() error {
+	err := s.finish(&s.current)
+	if err == nil && s.lease.Phase() == lease.Begun && len(s.out)+len(s.in.Buffered()) == 0 && plain.Now()-s.begunAt > plain.Moment(pause) {
+		s.sendBegin()
+	}
+	return err
 }
 
 const codeNoSavepoint = "3B001"

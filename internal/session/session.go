@@ -81,13 +81,14 @@ type session struct {
 
 	// The backend, while there is one.
 	lease      lease.Lease
-	begin      string      // the BEGIN that the next backend is owed
-	beginBound bool        // that, or a command behind it, has left the unnamed portal
-	opening    string      // the same, for as long as its transaction lasts
-	savepoints []string    // the commands that were deferred behind it
-	rolledBack bool        // to one of them
-	link       *link       // nil in the phases that have no backend
-	holds      carry.Holds // why it is pinned
+	begin      string       // the BEGIN that the next backend is owed
+	begunAt    plain.Moment // when that was answered
+	beginBound bool         // that, or a command behind it, has left the unnamed portal
+	opening    string       // the same, for as long as its transaction lasts
+	savepoints []string     // the commands that were deferred behind it
+	rolledBack bool         // to one of them
+	link       *link        // nil in the phases that have no backend
+	holds      carry.Holds  // why it is pinned
 
 	// Shared with other goroutines.
 	published published

@@ -20,6 +20,7 @@ const (
 	statementTimeout = "statement_timeout"
 	lockTimeout      = "lock_timeout"
 	idleTimeout      = "idle_session_timeout"
+	exitOnError      = "exit_on_error"
 	searchPath       = "search_path"
 	roleSetting      = "role"
 	userSetting      = "session_authorization"
@@ -44,6 +45,7 @@ type environment struct {
 	dialect          sqltext.Dialect
 	asciiSafe        bool             // no byte of a multibyte character looks like ASCII
 	superuser        bool             // at its login
+	exitsByDefault   bool             // RESET gives it exit_on_error
 	resetsName       bool             // it has had a query that resets application_name, so its backends log in with that too
 	bulky            bool             // its built-in settings are too long for the merge engine, which keeps them with each form
 	parsing          backend.Settings // those that give a statement's text its meaning
@@ -75,6 +77,17 @@ func (s *session) reportParams() {
 	}
 	if s.link.adjusted {
 		s.deriveParsing()
+	}
+}
+
+// adoptSpellings is for a backend that has just been given the client's settings. The server reports no value again when the
+// encoding changes, so one beyond ASCII may be in another client's, and is no news.
+func (s *session) adoptSpellings() {
+	for i, told := range s.params {
+		if value := s.link.conn.Param(told.Name); value != told.Value && !sqltext.IsASCII([]byte(value)) && !sqltext.IsASCII([]byte(told.Value)) && !s.watched.Stale() {
+			s.params = slices.Clone(s.params)
+			s.params[i].Value = value
+		}
 	}
 }
 
@@ -119,6 +132,15 @@ func (s *session) reportReload(behindRow bool) {
 // watch takes the profile of the session's present settings.
 func (e *environment) watch(p *login.Profile) {
 	e.watched, e.statementTimeout, e.lockTimeout, e.idleTimeout = p, p.StatementTimeout, p.LockTimeout, p.IdleSessionTimeout
+	if _, set := e.settings.Get(exitOnError); !set {
+		e.exitsByDefault = p.ExitsOnError
+	}
+}
+
+// exitsOnError reports whether a server would end the session at any error.
+func (e *environment) exitsOnError() bool {
+	value, set := e.settings.Get(exitOnError)
+	return value == "on" || !set && e.exitsByDefault
 }
 
 // readDefaults learns what RESET gives on the backend for the role, the search path and application_name.

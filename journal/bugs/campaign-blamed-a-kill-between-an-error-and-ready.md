@@ -9,3 +9,7 @@
 **Fix:** A kill of the attempt's own node explains it, and the attempt then counts as failed. So the audit demands that the error is the row's own and that the row is not stored, which it does not for an uncertain one. No limit, timing, workload or seed changed.
 
 **Test:** Four rows of `TestJudge`. "killed after its own error" fails without the fix.
+
+**Checked** by a model that did not write the change. The old judge was wrong: the client records the code, and stays uncertain, when its read fails ahead of `ReadyForQuery`, and any kill can do that.
+The new one is as strict. It excuses only a row's error, on the killed node and at that time, and not a class that blames the service. The audit then holds the attempt to all that it demands of a
+failed one: the expected code, no stored row, and a key that was taken.

@@ -7,6 +7,9 @@ knew that such a flush had rolled back, but not whose fault it was, and sent the
 in place of its error.
 
 **Fix.** Flush backends turn the setting off. Elsewhere, an error that is FATAL only because of it reaches the client as the statement's
-own, and the session ends. A merged row's error leaves its session open.
+own, and the session ends.
 
-**Test.** `TestExitOnErrorCostsOnlyTheStatementAtFault` in `test/sessions`.
+A merged row's error still left its session open, so a script went on (`wrong-session-outlives-a-merged-rows-error-under-exit-on-error`, a lead from a model's test).
+The login's profile now has the setting, and such a session ends behind that error too. It is not served in the dock.
+
+**Test.** `TestExitOnErrorCostsOnlyTheStatementAtFault` in `test/sessions`, and that case.

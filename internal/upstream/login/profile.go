@@ -22,6 +22,7 @@ type Profile struct {
 	IdleInTransactionTimeout time.Duration
 	IdleSessionTimeout       time.Duration
 	SynchronousCommit        string
+	ExitsOnError             bool
 
 	Loaded int64 // it has the effect of all reloads up to this value of backend.LoadedSQL
 
@@ -39,7 +40,7 @@ const (
 	maxProfiles = 4096
 
 	profileSQL = "SHOW statement_timeout; SHOW lock_timeout; SHOW idle_in_transaction_session_timeout; " +
-		"SHOW idle_session_timeout; SHOW synchronous_commit; "
+		"SHOW idle_session_timeout; SHOW synchronous_commit; SHOW exit_on_error; "
 )
 
 // LookUp runs an exchange on a backend of a login that has the given settings.
@@ -131,7 +132,7 @@ func readProfile(ctx context.Context, conn *backend.Conn) (*Profile, error) {
 		&profile.StatementTimeout, &profile.LockTimeout, &profile.IdleInTransactionTimeout, &profile.IdleSessionTimeout,
 	}
 	values := slices.Concat(rows...)
-	if len(values) != len(timeouts)+1 {
+	if len(values) != len(timeouts)+2 {
 		return nil, fmt.Errorf("got %d settings for a profile", len(values))
 	}
 	for i, timeout := range timeouts {
@@ -139,6 +140,6 @@ func readProfile(ctx context.Context, conn *backend.Conn) (*Profile, error) {
 			return nil, err
 		}
 	}
-	profile.SynchronousCommit = values[len(timeouts)]
+	profile.SynchronousCommit, profile.ExitsOnError = values[len(timeouts)], values[len(timeouts)+1] == "on"
 	return profile, nil
 }
