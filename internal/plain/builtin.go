@@ -37,7 +37,7 @@ var builtins = func() map[string]conduct {
 		"currval": {kinds: varies | ReadsDraws}, "lastval": {kinds: varies | ReadsDraws},
 		"nextval": {kinds: varies | Draws}, "setval": {kinds: varies | Draws}, "set_config": {kinds: varies},
 		"pg_input_is_valid": {kinds: varies}, "pg_input_error_info": {kinds: varies}, "statement_timestamp": {kinds: varies | TimesStatement},
-		"pg_backend_pid": {kinds: varies | KnowsPID},
+		"pg_backend_pid": {kinds: varies | KnowsPID}, "pg_stat_get_activity": {kinds: varies | ListsPIDs},
 	}
 	var section conduct
 	for line := range strings.Lines(builtinsText) {

@@ -68,6 +68,7 @@ const (
 	Lowers                                       // has Relaxes, and may give synchronous_commit a level that is not durable
 	TimesStatement                               // calls statement_timestamp()
 	KnowsPID                                     // calls pg_backend_pid()
+	ListsPIDs                                    // reads pg_stat_activity
 
 	escapes   // turns standard_conforming_strings off
 	miscounts // may count a row for which nothing is logged

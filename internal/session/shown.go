@@ -34,9 +34,14 @@ func (s *session) noteShownPID(summary *classify.Summary) {
 
 // seekPID takes a reply for the client, whose body is nil if it is too long to be held. An expression or stored code may have put the ID there.
 func (s *session) seekPID(typ byte, body []byte) {
-	if l := s.link; l.reach.Kinds.Has(plain.KnowsPID) && !l.shown && mayHold(typ, body, l.conn.PID) {
+	if l := s.link; l.reach.Kinds.Has(plain.KnowsPID) && !l.shown && slices.ContainsFunc(l.reach.verdicts, tellsPID) && mayHold(typ, body, l.conn.PID) {
 		s.learnPID()
 	}
+}
+
+// tellsPID leaves out a monitor's query. Its rows have other backends' IDs too, which nothing follows, and each poll would cost a backend.
+func tellsPID(v *plain.Verdict) bool {
+	return v.Kinds.Has(plain.KnowsPID) && !v.Kinds.Has(plain.ListsPIDs)
 }
 
 // mayHold reports whether a reply may have a number, as text or in binary.

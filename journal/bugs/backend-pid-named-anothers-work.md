@@ -33,6 +33,7 @@ It then found four more:
 **Third fix.** An ID from an expression, `RETURNING`, a view or a function was not followed: `wrong-cancel-by-a-computed-backend-pid-hits-another-client`.
 The proof now marks a transaction that may call the function, and the node looks for the number in that one's rows, notices and errors, as text or in binary. A row of over 32 KiB counts as having it.
 So an audit trigger that only stores the ID costs nothing, and `RETURNING *` of a column with the ID costs what a plain call does.
+At first a query of `pg_stat_activity` that named its own backend did too, so a monitor lost one with each poll (`TestClientsThatDifferInTheirNamesShareBackends`). Those are left out.
 
 **Still open.** A node cannot keep a process for each of more clients than it has backends, so on a busy one the first fix is all there is: `wrong-backend-pid-names-no-process-on-a-busy-node`.
 An ID that is only stored, or is read from `pg_stat_activity`, is not followed: `wrong-cancel-by-a-stored-backend-pid-hits-another-client`. Closing the backend behind each such call was built and undone (the table above),
