@@ -35,7 +35,7 @@ const (
 	Referrer Kind = "referrer" // the OID and Owner of a table at the other end of a foreign key, Child, and the name of the action's function as Sort
 	Foreign  Kind = "foreign"  // a table's Name, and its wrapper's handler's OID, and symbol as Sort
 	Routine  Kind = "function" // Function
-	Type     Kind = "type"     // a Type with the Types inside it, its Calls and its input function's OID, with its file as Name, or the Tree of a default or check
+	Type     Kind = "type"     // a Type with pg_type.typtype as Sort, the Types inside it, its Calls and its input function's OID, with its file as Name, or the Tree of a default or check
 	Operator Kind = "operator" // its function's OID
 	Hook     Kind = "hook"     // a cast, an operator or a member of a class: its function's OID, Types, Leads, Always, an operator's name as Sort, and as Name if that alone reaches it
 	Event    Kind = "event"    // an event trigger's Tags, and its function's OID

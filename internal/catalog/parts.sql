@@ -114,7 +114,7 @@ FROM functions f
 
 UNION ALL
 SELECT p.* FROM types t, LATERAL (
-  SELECT 'type', concat(t.oid, ' ', t.xmin), {{jsonb_build_object('Type', t.oid::int8, 'Tree', t.typdefaultbin::text,
+  SELECT 'type', concat(t.oid, ' ', t.xmin), {{jsonb_build_object('Type', t.oid::int8, 'Sort', t.typtype, 'Tree', t.typdefaultbin::text,
     'OID', t.typinput::oid::int8, 'Name', (SELECT probin FROM pg_proc WHERE oid = t.typinput),
     'Types', ARRAY[t.typbasetype, t.typelem]::int8[] || ARRAY(
       SELECT unnest(ARRAY[rngtypid, rngsubtype, rngmultitypid])::int8 FROM pg_range WHERE t.typtype IN ('r', 'm') AND t.oid IN (rngtypid, rngmultitypid)),

@@ -66,7 +66,11 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 	if under&cached != 0 && (w.under&cached != 0 && (f.body != nil || f.Tree != "") || f.Defaults != "" && f.Language != "c" || f.mayVanish(args)) {
 		w.Kinds |= KeepsTypes
 	}
-	if w.inDomain() && (f.Restricted && f.Language != "c" || f.body != nil && !isKnownExtension(f.Extension) && slices.ContainsFunc(f.Types, isOwn)) { // the path decides on such a type's operators
+	if w.inDomain() && f.Restricted && f.Language != "c" {
+		w.Kinds |= KeepsRight
+		include(&w.restricted, f.OID)
+	}
+	if w.inDomain() && f.body != nil && !isKnownExtension(f.Extension) && slices.ContainsFunc(f.Types, isOwn) { // the path decides on such a type's operators
 		w.Kinds |= KeepsStyle
 	}
 	if f.gives&^under&rastering != 0 && strings.Contains(f.Name, "mapalgebra") { // the extension's own calls name its own code

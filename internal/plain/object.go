@@ -24,8 +24,9 @@ type object struct {
 	functions []*function
 	libraries libraries
 	relations []relation
-	wraps     bool           // it has a type that is made of another, which may be a time
-	types     []uint32       // that its values have
+	wraps     bool     // it has a type that is made of another, which may be a time
+	types     []uint32 // that its values have
+	domains   []uint32
 	global    []catalog.Part // of the ambient object
 }
 
@@ -169,6 +170,9 @@ func (o *object) addRelation(p catalog.Part, on func(use) *facts) {
 func (o *object) addType(p catalog.Part, made, declared *facts) {
 	if p.Type != 0 {
 		o.namesakes, o.types, o.own = o.namesakes+1, append(o.types, p.Type), true
+	}
+	if p.Sort == "d" {
+		o.domains = append(o.domains, p.Type)
 	}
 	declared.Kinds, made.gives = declared.Kinds|KeepsTypes, caching|typing
 	made.addTree(p.Tree)

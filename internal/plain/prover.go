@@ -60,7 +60,7 @@ func (p *Prover) Recall(st *Statement, params [][]byte, path Path) *Verdict {
 func (p *Prover) judge(c claim) (*Verdict, []input) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
-	w := (&survey{Prover: p, claim: c, met: map[catalog.Key]bool{}, needy: map[*function]bool{}}).newWalk()
+	w := (&survey{Prover: p, claim: c, met: map[catalog.Key]bool{}, needy: map[*function]bool{}, domains: map[uint32]bool{}}).newWalk()
 	var work *Work
 	if c.root != nil {
 		work = w.study(c.root)
@@ -76,7 +76,7 @@ func (p *Prover) judge(c claim) (*Verdict, []input) {
 	if w.Kinds.Has(DrawsAny) {
 		w.Kinds |= Draws
 	}
-	v := &Verdict{State: w.State, Work: work, Typed: w.typed, Level: w.level(), Cause: cmp.Or(w.cause, w.latent), claim: c, objects: w.reached, path: w.path, loads: w.loads, missing: w.missing, generation: p.generation.Load()}
+	v := &Verdict{State: w.State, Work: work, Typed: w.typed, Domains: slices.Sorted(maps.Keys(w.domains)), Restricted: w.restricted, Level: w.level(), Cause: cmp.Or(w.cause, w.latent), claim: c, objects: w.reached, path: w.path, loads: w.loads, missing: w.missing, generation: p.generation.Load()}
 	if v.Kinds &^= escapes | miscounts | resumes | queries | varies; len(w.missing) > 0 {
 		v.Unread, v.Level, v.Kinds = true, Owner, v.Kinds|Unseen
 		v.Cause = cmp.Or(w.cause, Cause{Why: "names what has not been looked up"})

@@ -64,11 +64,12 @@ const (
 	Unseen                                       // on an Owner: it runs code that could not be read
 	Notifies                                     // may send a notification
 	Attaches                                     // defines a view, trigger, rule, policy or domain, which a statement that stores nothing can run
-	KeepsStyle                                   // has KeepsTypes, and a body in a domain's check may mean something else under other settings or another role
+	KeepsStyle                                   // has KeepsTypes, and a body in a domain's check may mean something else under other settings
 	Lowers                                       // has Relaxes, and may give synchronous_commit a level that is not durable
 	TimesStatement                               // calls statement_timestamp()
 	KnowsPID                                     // calls pg_backend_pid()
 	ListsPIDs                                    // reads pg_stat_activity
+	KeepsRight                                   // has KeepsTypes, and a domain's check calls one of the Verdict's Restricted functions
 
 	escapes   // turns standard_conforming_strings off
 	miscounts // may count a row for which nothing is logged
@@ -163,6 +164,8 @@ type Verdict struct {
 	Unread bool
 	// Typed has the types of variables that are not built in, and the row types of the tables that they are taken from.
 	Typed []uint32
+	// Domains has those whose checks it may have the backend read, and Restricted the functions in these that not every role may call.
+	Domains, Restricted []uint32
 	// Work is set if the verdict comes from Study.
 	Work *Work
 

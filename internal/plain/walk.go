@@ -45,8 +45,12 @@ type survey struct {
 	asked   []input
 	loads   libraries
 	needy   map[*function]bool
-	scans   int // of bodies with their arguments
-	steps   int // of all walks and scans
+
+	domains    map[uint32]bool // see Verdict.Domains
+	restricted []uint32
+
+	scans int // of bodies with their arguments
+	steps int // of all walks and scans
 }
 
 // frame is what enclosing functions mean for plans, which other callers may meet.
@@ -289,6 +293,11 @@ func (w *walk) visit(key catalog.Key, u use) {
 	}
 	if u.has(native) && (o.own || o.many || slices.ContainsFunc(o.global, redefinesConcatenation)) {
 		w.behave(w.where, conduct{Unseen, "relies on " + cmp.Or(key.Name, "||") + ", which has a namesake"})
+	}
+	if u.has(typed | coerce) {
+		for _, oid := range o.domains {
+			w.domains[oid] = true
+		}
 	}
 	if u.has(named | typed | coerce) {
 		for _, oid := range o.types {

@@ -25,6 +25,7 @@ type compiled struct {
 	profile   *profile          // under which it has read the bodies in domains' checks, if that matters
 	declared  map[string]uint32 // the types of variables, each with the client that first met it
 	made      map[string]bool   // the names of the temporary objects that it has had
+	inlined   inlined
 
 	// See declared.go.
 	typeOIDs          []uint32
@@ -50,21 +51,27 @@ func (s *session) compileSettings() [2]string {
 func (s *session) noteCompiled(v *plain.Verdict) {
 	l := s.link
 	l.unfit = l.unfit || v.Kinds.Has(plain.Compiles|plain.KeepsPath) || v.Kinds.Has(plain.KeepsTypes) && v.Kinds.Has(plain.Definitions)
-	l.unfit = l.unfit || l.reach.Kinds.Has(plain.KeepsStyle) && (l.adjusted || adjusts(v) || len(l.reach.Schemas) > 0)
-	if !kindsOf(v).Has(plain.RunsCode | plain.Definitions | plain.Compiles | plain.KeepsTypes | plain.Temporary) {
+	shifted := l.adjusted || adjusts(v) || len(l.reach.Schemas) > 0
+	l.unfit = l.unfit || l.reach.Kinds.Has(plain.KeepsStyle) && shifted
+	if !kindsOf(v).Has(plain.RunsCode|plain.Definitions|plain.Compiles|plain.KeepsTypes|plain.Temporary) && !l.reach.Kinds.Has(plain.KeepsRight) {
 		return
 	}
 	kept, ok := l.conn.Compiled.(*compiled)
 	if !ok {
 		kept = &compiled{settings: s.compileSettings(), functions: map[plain.FunctionName]bool{}, declared: map[string]uint32{}, made: map[string]bool{}}
+		kept.inlined.blocks = map[checks]bool{}
 		l.conn.Compiled = kept
 	}
+	if v.Kinds.Has(plain.KeepsRight) {
+		kept.inlined.noteUsed(v)
+	}
+	kept.inlined.doubted = kept.inlined.doubted || l.reach.Kinds.Has(plain.KeepsRight) && shifted
 	if kept.outdated = kept.outdated || v.Kinds.Has(plain.Compiles); !kept.outdated {
 		for name := range v.Functions() {
 			kept.functions[name] = true
 		}
 	}
-	if v.Kinds.Has(plain.KeepsStyle) {
+	if v.Kinds.Has(plain.KeepsStyle | plain.KeepsRight) {
 		kept.profile = new(s.profile())
 	}
 	for _, name := range v.Declares {
@@ -73,7 +80,7 @@ func (s *session) noteCompiled(v *plain.Verdict) {
 	for _, name := range v.Makes {
 		kept.made[name] = true
 	}
-	l.unfit = l.unfit || len(kept.declared)+len(kept.made) > maxTypeNames
+	l.unfit = l.unfit || len(kept.declared)+len(kept.made)+len(kept.inlined.blocks) > maxTypeNames
 	if len(v.Typed) > 0 && !l.unfit {
 		s.noteDeclared(kept, v)
 	}
@@ -161,7 +168,7 @@ func (s *session) compilesAlike(n need) bool {
 	}
 	switch {
 	case first.Kinds.Has(plain.Compiles), kept.settings != s.compileSettings(), kept.profile != nil && *kept.profile != s.profile(),
-		s.hidesType(first, maps.Keys(kept.declared)):
+		s.hidesType(first, maps.Keys(kept.declared)), !s.staysCommon(&kept.inlined):
 		return false
 	case len(kept.types) == 0:
 		return true

@@ -81,6 +81,9 @@ type transaction struct {
 // reset forgets a client, and keeps the memory.
 func (l *link) reset() {
 	l.unnamed, l.cause = nil, plain.Cause{}
+	if in := l.inlined(); in != nil {
+		in.used = nil
+	}
 	l.noteUnmarked()
 	l.forgetTransaction()
 }

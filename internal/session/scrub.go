@@ -10,7 +10,8 @@ import (
 // leavesOnlyDraws reports whether, by the proofs, the backend could serve the next client once it has forgotten its sequences' values.
 func (s *session) leavesOnlyDraws() bool {
 	l, r := s.link, &s.link.reach
-	return !r.Kinds.Has(listed) && s.holds == 0 && !l.shown && l.sharing == shared && len(l.placed) <= maxPlaced && s.idleTimeout == 0 && !s.madeNames()
+	return !r.Kinds.Has(listed) && s.holds == 0 && !l.shown && l.sharing == shared && len(l.placed) <= maxPlaced && s.idleTimeout == 0 && !s.madeNames() &&
+		!l.doubtsInlined()
 }
 
 // madeNames reports whether the statements may have set a custom setting locally that the client has not had. Its name stays.
@@ -30,6 +31,7 @@ func (s *session) giveBack() error {
 	if s.link == nil || s.lease.Phase() == lease.Pinned {
 		return nil
 	}
+	s.settleInlined()
 	for range 2 { // a late cancel may stop the first
 		if s.scrub() {
 			return nil

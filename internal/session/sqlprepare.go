@@ -221,7 +221,11 @@ func (s *session) accountForExecute(st, text *prepared.Statement) error {
 	if !s.mayRun(v) || s.refusesCreating(kindsOf(v)) {
 		return nil
 	}
-	s.account(summary, v)
+	if s.account(summary, v); !text.Summary.Early {
+		if err := s.readChecks(v); err != nil || s.skipping {
+			return err
+		}
+	}
 	if lexer := sqltext.NewLexer(text.SQL, s.dialect); v.Kinds.Has(plain.Skips) && (text.Summary.Count > 1 || !lexer.Is(lexer.Next(), "execute")) {
 		l.reach.Kinds |= plain.SkipsWithin // as under EXPLAIN, whose tag does not tell
 	}
