@@ -49,4 +49,4 @@ One run each, on PostgreSQL 18 and four cores of a busy machine. The figures bef
 ## What it costs, and what remains
 
 Each such first use takes a round trip that scans `pg_namespace`, and `pg_proc`, `pg_type` or `pg_constraint` and the lock table if those were read. A catalog of over 16 MiB is not scanned, and the check is refuted as before.
-So it is after a first use of over five domains at once, or of several beside a type's name: `hang-six-domains-for-each-tenant-refute-each-first-check`. No sign was found of a cast that has come and gone.
+So it is after a first use of several domains beside a type's name. Over five at once [need more witnesses](bugs/first-use-of-a-domain-refuted-the-check.md). No sign was found of a cast that has come and gone.

@@ -1,11 +1,14 @@
 package session
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 )
 
@@ -91,7 +94,10 @@ func (s *session) explainReads() {
 // If not, the caller must advance that.
 func (s *session) stampsHold(others lease.Reads) bool {
 	l, own := s.link, op{hidden: true, asked: true}
-	args := lease.StampArgs(l.others, others)
+	args := lease.StampArgs(l.others, others, 0)
+	if args != nil && lease.NeedsWitnesses(args) {
+		args = s.callWitnesses()
+	}
 	if args == nil {
 		return false
 	}
@@ -101,6 +107,35 @@ func (s *session) stampsHold(others lease.Reads) bool {
 	l.sync(own)
 	rows, _ := s.takeAnswer()
 	return len(rows) > 0 && l.stamps.Take(args, rows[0])
+}
+
+// callWitnesses has the backend read all domains of the transaction's proofs, and returns the arguments of lease.Stamp for its reads until then.
+func (s *session) callWitnesses() []string {
+	const most = 1024
+	l := s.link
+	var domains []uint32
+	for _, v := range l.reach.verdicts {
+		if v.Level != plain.Owner && !v.Kinds.Has(plain.Latent) {
+			domains = append(domains, v.Domains...)
+		}
+	}
+	slices.Sort(domains)
+	if domains = slices.Compact(domains); len(domains) == 0 || len(domains) > most || !s.asciiSafe {
+		return nil
+	}
+	const untimed = "SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 10;"
+	rows, err := s.ask(untimed + fmt.Sprintf(lease.WitnessesSQL, carry.OIDArray(domains)))
+	if err != nil || len(rows) == 0 {
+		return nil
+	}
+	witnesses, _ := strconv.Atoi(rows[0][0])
+	if _, err := s.ask(untimed + rows[0][1]); err != nil {
+		return nil
+	}
+	if others := s.lookAtNames(); others != "" && l.naming.quietSince < l.began {
+		return lease.StampArgs(l.others, others, witnesses)
+	}
+	return nil
 }
 
 // verifyLate verifies a transaction's proofs after its end, where only relations are in doubt. That counts if none has

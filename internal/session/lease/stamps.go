@@ -55,8 +55,23 @@ var Stamp = Statement{14, "SELECT " + strings.Join([]string{
 	"CASE WHEN " + heardSQL + " THEN LEAST(" + withoutScan(namesakesIndex, askSQL) + ", " + withoutScan(domainChecksIndex, askDomainsSQL) + ") END", // AND would skip one
 }, ", ")}
 
+// builtInDomains is how many of those witnesses there are.
+const builtInDomains = 5
+
+// WitnessesSQL takes types that the backend may be made to read. It gives how many of them it can name, and a query that reads their checks and runs none.
+const WitnessesSQL = `SELECT pg_catalog.count(*), pg_catalog.concat('SELECT WHERE ',
+pg_catalog.string_agg(pg_catalog.concat('NULL::', pg_catalog.format_type(oid, NULL), ' IS NULL AND '), ''), 'false')
+FROM pg_catalog.pg_type WHERE oid OPERATOR(pg_catalog.=) ANY (%s) AND pg_catalog.has_schema_privilege(typnamespace, 'USAGE')`
+
+// NeedsWitnesses reports whether these arguments of Stamp have more domains than the built-in ones can explain.
+func NeedsWitnesses(args []string) bool {
+	domains, _ := strconv.Atoi(args[len(args)-1])
+	return domains > builtInDomains
+}
+
 // StampArgs compares a backend's Reads of all but relations. It returns the arguments of Stamp, or nil if that cannot explain the difference.
-func StampArgs(before, after Reads) (args []string) {
+// The backend may have just been made to read some witnesses, by their names. After a change of a constraint each would have cost a read too.
+func StampArgs(before, after Reads, witnesses int) (args []string) {
 	was, is := strings.Split(string(before), ","), strings.Split(string(after), ",")
 	if before == "" || len(was) != len(is) {
 		return nil
@@ -72,9 +87,10 @@ func StampArgs(before, after Reads) (args []string) {
 	}
 	// A domain without a check of its own can come and go unseen, and run those of another. But it is found only by its name.
 	domains, checks, named := explain(domainsAt), explain(checksAt), explain(namedTypesAt)
-	if !slices.Equal(was, is) || domains < 0 || named != 0 && domains > min(checks, 1) {
+	if !slices.Equal(was, is) || domains < 0 || witnesses == 0 && named != 0 && domains > min(checks, 1) {
 		return nil
 	}
+	domains = max(domains-witnesses, min(domains, 1))
 	return append(args[1:], strconv.Itoa(domains)) // schemas are always stamped, since the node's own statements read them too
 }
 
