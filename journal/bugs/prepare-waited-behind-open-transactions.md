@@ -18,4 +18,6 @@ With 60 clients on 8 and on 24 backends, pgbench stalled in four runs of four be
 Always keeping one would take a transaction from every small node. Now it may borrow the place of a login without a backend. It is first tried there with a `lock_timeout` of 1 ms, and if that fails, gives the place back and queues as before.
 So a migration cannot keep that place from another role, which the case checks too. That costs a round trip in a full pool, a second line in the server's log for a bad statement, and a connection for a blocked one.
 
-**Left.** A Parse with a Describe waits like any statement; lib/pq sends each query so. Below a budget of 6 there is no spare place.
+That also mends `hang-another-roles-idle-login-takes-the-place-that-is-kept-for-a-prepare`, found by a model testing clients: the kept place was promised to a role that logged in later.
+
+**Left.** A Parse that cannot be tried so, for an array or a clock word in its text, can still wait in those two cases. A Parse with a Describe waits like any statement; lib/pq sends each query so. Below a budget of 6 there is no spare place.
