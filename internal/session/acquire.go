@@ -164,12 +164,7 @@ func (s *session) attach(n need) *wire.Error {
 		} else if err == nil {
 			err = s.setUp(ctx, held, n)
 		}
-		if err == nil && n.table == pool.PreparesAtOnce && held.Lent() && s.parseMayWait(n.first) && !held.Irreplaceable(ctx) {
-			s.discard()
-			n.table = pool.Prepares
-			continue
-		}
-		if err == nil && s.resetsName && mayName && !named && !held.Irreplaceable(ctx) { // by definitions that it has just read
+		if err == nil && (s.resetsName && mayName && !named || s.forfeitsPlace(held, &n)) && !held.Irreplaceable(ctx) { // the first by definitions that it has just read
 			s.discard()
 			continue
 		} else if err == nil {

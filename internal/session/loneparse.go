@@ -18,6 +18,15 @@ func (s *session) queueOfParse(st *prepared.Statement) pool.Table {
 	return pool.PreparesAtOnce
 }
 
+// forfeitsPlace reports whether a Parse must give a kept place back. It then asks for an ordinary one.
+func (s *session) forfeitsPlace(held *pool.Lease, n *need) bool {
+	if n.table != pool.PreparesAtOnce || !held.Lent() || !s.parseMayWait(n.first) {
+		return false
+	}
+	n.table = pool.Prepares
+	return true
+}
+
 // parseMayWait tries a statement on an idle backend, and reports whether its Parse may wait for a lock.
 func (s *session) parseMayWait(st *prepared.Statement) bool {
 	const codeDenied = "42501" // perhaps the timeout itself
