@@ -66,11 +66,12 @@ func (s *session) settleChannels() error {
 	}
 	s.m.metrics.probes.channels.Inc()
 	rows, err := s.ask(channelsSQL)
-	if err == nil && s.listensAlone() {
+	switch {
+	case err == nil && s.listensAlone():
 		s.keepChannels(slices.Concat(rows...))
-	} else if err == nil {
+	case err == nil:
 		err = s.adoptChannels(slices.Concat(rows...))
-	} else if ch.Lent == nil {
+	case ch.Lent == nil:
 		return err // it may be tried again, since the hub delivers nothing meanwhile
 	}
 	*ch = carry.Channels{}
