@@ -164,7 +164,7 @@ func (s *session) attach(n need) *wire.Error {
 		} else if err == nil {
 			err = s.setUp(ctx, held, n)
 		}
-		if err == nil && (s.resetsName && mayName && !named || s.forfeitsPlace(held, &n)) && !held.Irreplaceable(ctx) { // the first by definitions that it has just read
+		if err == nil && s.needsAnother(ctx, held, &n, mayName && !named) {
 			s.discard()
 			continue
 		} else if err == nil {
@@ -191,6 +191,11 @@ func (s *session) attach(n need) *wire.Error {
 			return errUnsent()
 		}
 	}
+}
+
+// needsAnother reports whether the definitions that a backend has just read show that it will not do.
+func (s *session) needsAnother(ctx context.Context, held *pool.Lease, n *need, unnamed bool) bool {
+	return (s.resetsName && unnamed || s.forfeitsPlace(held, n)) && !held.Irreplaceable(ctx)
 }
 
 // nothingRuns is the verdict on a request that is not known to run a statement.
