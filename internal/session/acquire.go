@@ -158,7 +158,7 @@ func (s *session) attach(n need) *wire.Error {
 		s.published.backend.Store(held.Conn.PID)
 		n.precious = held.LastOfRefused()
 		used := s.link.defaultRole != "" || held.Conn.Converted
-		if err = s.meet(); err == nil && (!s.fits(ctx, held, n) || !s.compilesAlike(n)) {
+		if err = s.meet(); err == nil && !s.suits(ctx, held, n) {
 			s.discard()
 			continue
 		} else if err == nil {
@@ -191,6 +191,10 @@ func (s *session) attach(n need) *wire.Error {
 			return errUnsent()
 		}
 	}
+}
+
+func (s *session) suits(ctx context.Context, held *pool.Lease, n need) bool {
+	return s.fits(ctx, held, n) && s.compilesAlike(n)
 }
 
 // needsAnother reports whether the definitions that a backend has just read show that it will not do.
