@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
@@ -164,7 +165,9 @@ func (s *session) receive() error {
 	o := l.ops.Head()
 	if length > chunk && slices.Contains(streamed, typ) && o != nil && !o.hidden {
 		l.noteReply(o, typ, nil)
-		s.seekPID(typ, nil)
+		if !l.reach.Kinds.Has(plain.Writes) { // or an audit trigger would cost each reader of wide rows its backend
+			s.seekPID(typ, nil)
+		}
 		return s.stream(length)
 	} else if length > maxWhole && (typ == wire.MsgNoticeResponse || typ == wire.MsgErrorResponse) {
 		return s.receiveLongReport(o)

@@ -31,7 +31,7 @@ It then found four more:
 | `wrong-terminate-by-a-backend-pid-succeeds-and-its-client-lives-on` | After 57P01 the client ends if the server has gone on |
 
 **Third fix.** An ID from an expression, `RETURNING`, a view or a function was not followed: `wrong-cancel-by-a-computed-backend-pid-hits-another-client`.
-The proof now marks a transaction that may call the function, and the node looks for the number in that one's rows, notices and errors, as text or in binary. A row of over 32 KiB counts as having it.
+The proof now marks a transaction that may call the function, and the node looks for the number in that one's rows, notices and errors, as text or in binary. A row of over 32 KiB is not searched, and counts as having it unless the transaction writes.
 So an audit trigger that only stores the ID costs nothing, and `RETURNING *` of a column with the ID costs what a plain call does.
 At first a query of `pg_stat_activity` that named its own backend did too, so a monitor lost one with each poll (`TestClientsThatDifferInTheirNamesShareBackends`). Those are left out.
 

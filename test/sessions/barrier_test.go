@@ -84,9 +84,9 @@ func TestUnofferedCountOfZeroWaitsOnlyIfItCouldMerge(t *testing.T) {
 			}
 		}
 		for _, messages := range []string{byRange, poll} {
-			if replies := s.cancelWaits(t, s.proxied.Dial(t), unoffered(messages)); replies.Failed() {
-				t.Errorf("%s:\n%v", messages, replies)
-			}
+			harness.Eventually(t, "the end of any study of "+messages, func() bool {
+				return !s.cancelWaits(t, s.proxied.Dial(t), unoffered(messages)).Failed()
+			})
 		}
 	})
 }

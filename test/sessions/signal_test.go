@@ -156,6 +156,7 @@ func TestComputedProcessIDNamesNoOtherClient(t *testing.T) {
 			"Q SELECT tag()::int", "Q DECLARE c CURSOR FOR TABLE own; FETCH c",
 		} {
 			c := s.proxied.Dial(t)
+			c.Do(parseMessages(t, ask)) // so that its definitions are known
 			c.MustQuery(t, "BEGIN; SELECT 2 AS watched")
 			pid := s.behind.Value(t, "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND query LIKE '%watched' AND state = 'idle in transaction'")
 			c.Do(parseMessages(t, ask))
@@ -232,5 +233,24 @@ func TestRightToSignalGoesByThePresentRoles(t *testing.T) {
 			expectSignalled(t, db.As("postgres", "").Dial(t).Query(end))
 			expectTerminated(t, target)
 		})
+	})
+}
+
+func TestStoredProcessIDCostsNoBackend(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := quietStage(t, harness.Shared(t, install))
+		s.behind.Exec(t, "CREATE TABLE signed (v text, pid int DEFAULT pg_backend_pid())")
+		c := s.proxied.Dial(t)
+		for _, sql := range []string{
+			"INSERT INTO signed (v) VALUES ('a') RETURNING v", "INSERT INTO signed (v) VALUES (repeat('a', 100000)) RETURNING v",
+			"SELECT pid, pid = pg_backend_pid() FROM pg_stat_activity",
+		} {
+			c.MustQuery(t, sql)
+			c.MustQuery(t, ";") // answered once its backend is free or pinned
+			if pins := s.console(t).MustQuery(t, "SHOW PINS"); pins != nil {
+				t.Fatalf("%s: %v", sql, pins)
+			}
+		}
 	})
 }
