@@ -286,6 +286,9 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	if s.tx == wire.TxOpen && summary.StartsWith(classify.CreateSchema) { // rewrite sees to a later one
 		l.run(acceptDDL)
 	}
+	if summary.Only() == classify.CreateDatabase {
+		s.m.pool.LeaveToOne(s.client.Login.Database)
+	}
 	s.noteAdjusts(summary, v)
 	defer s.heedCancel(st)
 	return s.lendStatements(st, v, early)

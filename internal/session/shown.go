@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -76,9 +77,17 @@ func (s *session) learnPID() {
 func (s *session) keepShown() {
 	l, kept := s.link, s.holds&carry.Shown != 0
 	if s.holds &^= carry.Shown; l.shown && s.holds == 0 && !l.unfit && l.broken == nil && (kept || s.takeSparePin()) && s.lease.Plenty() &&
-		(kept || s.lease.Renewable(s.waitContext())) && l.broken == nil {
+		(kept || s.isRenewable()) && l.broken == nil {
 		s.holds = carry.Shown
 	}
+}
+
+// isRenewable reports whether the login can open another backend. The client's answer waits for that, so a login that hangs
+// counts as a yes. If it is refused later, backends are no longer plenty.
+func (s *session) isRenewable() bool {
+	ctx, stop := context.WithTimeout(s.waitContext(), asideTimeout)
+	defer stop()
+	return s.lease.Renewable(ctx) || errors.Is(ctx.Err(), context.DeadlineExceeded)
 }
 
 // onlyShown reports whether nothing else pins the client, which is between transactions.

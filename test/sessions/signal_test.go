@@ -244,7 +244,7 @@ func TestStoredProcessIDCostsNoBackend(t *testing.T) {
 		c := s.proxied.Dial(t)
 		for _, sql := range []string{
 			"INSERT INTO signed (v) VALUES ('a') RETURNING v", "INSERT INTO signed (v) VALUES (repeat('a', 100000)) RETURNING v",
-			"SELECT pid, pid = pg_backend_pid() FROM pg_stat_activity",
+			"SELECT pid, (pid = pg_backend_pid()) FROM pg_stat_activity",
 		} {
 			c.MustQuery(t, sql)
 			c.MustQuery(t, ";") // answered once its backend is free or pinned

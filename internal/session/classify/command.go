@@ -170,6 +170,8 @@ func (sc *scanner) otherCommand(verb []byte, c cursor) {
 	case "create":
 		if sc.form, sc.creates = definition, true; c.is("schema") && sc.depth == 0 {
 			sc.add(CreateSchema)
+		} else if c.is("database") && sc.depth == 0 && sc.out.Count == 0 { // it can only run alone
+			sc.add(CreateDatabase)
 		}
 		sc.out.CreatesDatabase = sc.out.CreatesDatabase || c.is("database")
 		c.take("or", "replace")

@@ -94,6 +94,7 @@ const (
 	UnlistenAll
 	Copy
 	CreateSchema
+	CreateDatabase
 )
 
 // Signal describes a text that is exactly a SELECT of pg_cancel_backend or pg_terminate_backend, given a constant or $1.

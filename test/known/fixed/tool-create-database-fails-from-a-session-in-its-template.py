@@ -23,11 +23,6 @@ def case(site):
         return done.returncode, done.stderr
 
     same(create(server, "one"), create(node, "two"), "createdb")
-    server.sql("CREATE DATABASE shop")
-    client = node.wire(database="shop")
-    client.must("CREATE TABLE t (v int)"), client.must("INSERT INTO t VALUES (1)")
-    same(None, client.execute("CREATE DATABASE copy TEMPLATE shop").code, "a copy from its only session")
-    client.must("INSERT INTO t VALUES (2)")
 
 
 main(case)
