@@ -19,9 +19,11 @@ const (
 // partitionLocks returns how many locks a row, or its unit, may add to a flush that has so many rows of each table. It counts the row there.
 func (r *row) partitionLocks(rows map[uint32]int) (locks int) {
 	r.anyRow(func(r *row) bool {
-		if t := r.shape.Plan.Table; t.Scatters && len(t.Members)*(1+t.MostIndexes) > manyLocks && rows[t.OID] < len(t.Members) {
-			rows[t.OID]++
-			locks += 1 + t.MostIndexes
+		for _, t := range r.shape.Plan.Spreads {
+			if t.Partitions*t.Locks > manyLocks && rows[t.OID] < t.Partitions {
+				rows[t.OID]++
+				locks += t.Locks
+			}
 		}
 		return false
 	})

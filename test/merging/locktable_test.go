@@ -37,6 +37,33 @@ func TestFlushKeepsToItsPartOfTheLockTable(t *testing.T) {
 	})
 }
 
+func TestFlushCountsTheLocksOfOtherTables(t *testing.T) {
+	const (
+		rows, locksEach = 130, 16
+		schema          = `CREATE TABLE far (k int, a int UNIQUE) PARTITION BY LIST (a); CREATE TABLE t (a int); CREATE TABLE logged (a int);
+			DO $$ BEGIN
+				FOR i IN 1..14 LOOP CREATE INDEX ON far (k); END LOOP;
+				CREATE TABLE rest PARTITION OF far DEFAULT;
+				FOR i IN 1..110 LOOP EXECUTE format('CREATE TABLE far%s PARTITION OF far FOR VALUES IN (%1$s)', i); END LOOP;
+			END $$;
+			CREATE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO far (a) VALUES (NEW.a); RETURN NEW; END';
+			CREATE TRIGGER log AFTER INSERT ON logged FOR EACH ROW EXECUTE FUNCTION log()`
+	)
+	eachUsualServer(t, func(t *testing.T, s *stage) {
+		s.admin(schema)
+		c := s.crowd(s.proxied(), rows)
+		for table, value := range map[string]string{"t": "(SELECT k FROM far WHERE a = $1)", "logged": "$1"} {
+			row := numbered("INSERT INTO " + table + " VALUES (" + value + ")")
+			c.warm(row)
+			expectCodes(t, c.abreast(row), nil)
+			most := s.count("SELECT max(n) FROM (SELECT count(*) AS n FROM " + table + " GROUP BY xmin::text) AS commits")
+			if allowed := 50 * s.count("SHOW max_locks_per_transaction") / 2; most*locksEach > allowed {
+				t.Errorf("%s: the largest commit had %d rows of %d locks each; want at most %d locks", table, most, locksEach, allowed)
+			}
+		}
+	})
+}
+
 func TestRowsBeyondOneForEachPartitionCountNoLocks(t *testing.T) {
 	const schema = `CREATE TABLE t (k int, a int UNIQUE) PARTITION BY HASH (a);
 		DO $$ BEGIN

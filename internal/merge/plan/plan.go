@@ -71,6 +71,7 @@ type Plan struct {
 	// KeyGrain is the microseconds to which that key rounds a timestamp, or zero.
 	KeyGrain  int64
 	TimedKeys []TimedKey
+	Spreads   []Spread
 	// SkipIsAnswer says that a row that the client's own conflict clause skipped
 	// would have been skipped alone too, and needs nothing more.
 	SkipIsAnswer bool
@@ -230,6 +231,7 @@ func Build(in Input) (*Plan, *Binding, error) {
 	}
 	b.orderKey()
 	b.buildTimedKeys()
+	b.noteSpreads()
 	b.plan.Searched = b.searchedSlots()
 	b.buildCopy()
 	b.buildInUnit()
