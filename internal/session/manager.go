@@ -22,6 +22,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/notify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -134,6 +135,7 @@ func New(cfg Config, p *pool.Pool, b *barrier.Barrier, engine *merge.Engine, hub
 		contained: contain.At("session", reg, log),
 		metrics:   newMetrics(reg),
 		scratch:   sync.Pool{New: func() any { return new(scratch) }},
+		shelf:     prepared.Shelf{Folder: backend.StateFolder()},
 		sessions:  map[uint32]*session{},
 		catalogs:  map[string]*database{},
 		drained:   make(chan struct{}),
@@ -162,8 +164,8 @@ func (m *Manager) Serve(ctx context.Context, client *auth.Client) {
 	client.OnEviction(s.kill)
 	defer s.memory.Close()
 	defer s.merger.Close()
-	defer s.statements.Put(nil, nil) // which may be on the shelf
-	defer s.letGo()                  // also after a panic, which the caller contains
+	defer s.statements.Close()
+	defer s.letGo() // also after a panic, which the caller contains
 
 	key, releaseKey := m.keys.Register(client.Minor, s.cancelRequest)
 	defer releaseKey()

@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -29,6 +31,45 @@ func (s *session) lookup() (in prepared.Lookup) {
 	return in
 }
 
+// oldNames is prepared.OldNames. The client's own backend may have an older snapshot, but no other may be had.
+func (s *session) oldNames(st *prepared.Statement, q *sqltext.StarQuery, now []wire.Field) (names []string) {
+	asks := []catalog.Ask{s.askWithin, s.aside()}
+	if ready, _ := s.m.pool.Aside(s.client.Login); ready {
+		slices.Reverse(asks)
+	}
+	words, _ := json.Marshal(q)
+	for _, ask := range asks {
+		rows, _ := ask(prepared.RowTypesSQL, hex.EncodeToString(words), fmt.Sprint(time.Duration(plain.Now()-st.At).Seconds())) // without them it fails
+		if names = prepared.OldNames(st.Desc.Fields, now, rows); names != nil || s.skipping || s.cancelled.Load() {
+			break
+		}
+	}
+	return names
+}
+
+// askWithin is a catalog.Ask on the client's backend, where a failure does its request no harm. A loss shows at the next exchange.
+func (s *session) askWithin(sql string, args ...string) ([][]string, error) {
+	l := s.link
+	isolate := s.underSavepoint
+	if s.mayRunApart() {
+		isolate = s.apart
+	} else if s.tx != wire.TxOpen || l.block.closes() {
+		return nil, nil
+	}
+	for i, arg := range args {
+		sql = strings.ReplaceAll(sql, "$"+strconv.Itoa(i+1), sqltext.QuoteLiteral(arg))
+	}
+	err := isolate(func() error {
+		l.run(catalog.Shield()[1]) // the first is for a new transaction
+		l.run(sql)
+		return nil
+	})
+	if err != nil || s.skipping || l.answer.err != nil {
+		return nil, err
+	}
+	return l.answer.rows, nil
+}
+
 // keepColumns parses such a query so that it has its old result, and reports whether it could.
 func (s *session) keepColumns(name []byte, st *prepared.Statement, now []wire.Field) bool {
 	q := sqltext.ReadStarQuery(st.SQL, s.dialect)
@@ -37,9 +78,7 @@ func (s *session) keepColumns(name []byte, st *prepared.Statement, now []wire.Fi
 		!s.asciiSafe || !s.lexesAlike(st) || s.isRewritten(st) || s.isForbidden() {
 		return false
 	}
-	words, _ := json.Marshal(q)
-	rows, _ := s.aside()(prepared.RowTypesSQL, hex.EncodeToString(words), fmt.Sprint(time.Duration(plain.Now()-st.At).Seconds())) // without them it fails
-	names := prepared.OldNames(st.Desc.Fields, now, rows)
+	names := s.oldNames(st, q, now)
 	if names == nil {
 		return false
 	}

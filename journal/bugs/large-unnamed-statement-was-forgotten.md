@@ -12,4 +12,9 @@ Case: `wrong-large-unnamed-statement-is-forgotten`. Found by a model that checke
 
 **Cost.** Up to 32 MiB for each upstream.
 
-**Still open.** `wrong-large-unnamed-statement-is-pushed-out-by-others`.
+**Others pushed it out** (`wrong-large-unnamed-statement-is-pushed-out-by-others`). What leaves the shelf now goes to one file without a name, since a file for each would cost a descriptor for each client.
+The text may be a client's rows, so it is encrypted with a key that stays in memory. It is read only if it is used again.
+
+The client that pushes a text out waits for that write, for 2 s at most, so memory stays bounded. Where the disk is stalled, short of room or not writable, the text is forgotten as before.
+
+**Tests.** Both cases, and `TestUnnamedStatementOutlastsOthers`.

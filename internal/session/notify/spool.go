@@ -6,8 +6,9 @@ import (
 	"errors"
 	"os"
 	"slices"
-	"syscall"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/scratch"
 )
 
 // The shared backend is read at full speed, since a server process that cannot write holds up others' DDL. So what waits
@@ -129,23 +130,15 @@ func (h *Hub) read(g *segment, from, to int) ([]byte, error) {
 	return part, err
 }
 
-// writeUnnamed leaves as much of the disk free as the spool then holds, since others need it too.
 func writeUnnamed(folder string, data []byte, held int64) (*os.File, error) {
-	var disk syscall.Statfs_t
-	if err := errors.Join(os.MkdirAll(folder, 0o700), syscall.Statfs(folder, &disk)); err != nil {
+	if err := scratch.Room(folder, held, int64(len(data))); err != nil {
 		return nil, err
 	}
-	if int64(disk.Bavail)*int64(disk.Bsize) < held+2*int64(len(data)) { //nolint:unconvert // the types vary with the system
-		return nil, syscall.ENOSPC
-	}
-	file, err := os.CreateTemp(folder, "notifications-")
+	file, err := scratch.Create(folder)
 	if err != nil {
 		return nil, err
 	}
-	if err = os.Remove(file.Name()); err == nil {
-		_, err = file.Write(data)
-	}
-	if err != nil {
+	if _, err = file.Write(data); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil

@@ -3,7 +3,6 @@ package prepared
 
 import (
 	"bytes"
-	"container/list"
 	"slices"
 	"unsafe"
 
@@ -39,7 +38,8 @@ type Statement struct {
 	made  uint64 // see Statements.trims
 	size  int    // as Statements.size has it
 
-	reused bool // it has come back from the Shelf, and stays as a named one does
+	shelved *shelved // its text, while that is on the Shelf
+	reused  bool     // it has come back from the Shelf, and stays as a named one does
 }
 
 // Reading is how and when a statement's literals were read.
@@ -136,7 +136,7 @@ type Statements struct {
 	Shelf *Shelf
 
 	unnamed *Statement
-	shelved *list.Element                // its place, while it is on the Shelf
+	shelved *shelved                     // its text, or that of one which has been replaced in this transaction
 	Named   map[classify.Name]*Statement // others only read it
 	size    int                          // of the named ones
 	lease   uint64                       // counts calls of Leave
@@ -166,7 +166,6 @@ func (all *Statements) Get(name []byte) *Statement {
 // Put stores st, or removes the name if st is nil. It returns what the name stood for.
 func (all *Statements) Put(name []byte, st *Statement) (old *Statement) {
 	if len(name) == 0 {
-		all.unshelve()
 		old, all.unnamed = all.unnamed, st
 		return old
 	}
@@ -211,17 +210,31 @@ func (all *Statements) Recycle(st *Statement) {
 // Trim runs between transactions.
 func (all *Statements) Trim() {
 	all.trims++
-	if st := all.unnamed; st != nil && st.Bound && !st.reused && len(st.SQL) > maxUnnamed {
-		all.unnamed, all.shelved = nil, all.Shelf.put(st)
+	st := all.unnamed
+	if st == nil || st.shelved == nil {
+		all.Close()
+	}
+	if st != nil && st.Bound && !st.reused && len(st.SQL) > maxUnnamed {
+		all.shelved = all.Shelf.put(st.SQL)
+		all.unnamed = &Statement{Declared: st.Declared, Reading: st.Reading, Desc: st.Desc, Bound: true, made: st.made, shelved: all.shelved}
 	}
 }
 
 func (all *Statements) unshelve() {
-	if all.shelved == nil {
+	st := all.unnamed
+	if st == nil || st.shelved == nil {
 		return
 	}
-	if all.unnamed, all.shelved = all.Shelf.take(all.shelved), nil; all.unnamed != nil {
-		all.unnamed.reused = true
+	if st.SQL, st.shelved, st.reused = all.Shelf.take(st.shelved, true), nil, true; st.SQL == nil {
+		all.unnamed = nil
+	}
+}
+
+// Close frees what the client has on the Shelf.
+func (all *Statements) Close() {
+	if all.shelved != nil {
+		all.Shelf.take(all.shelved, false)
+		all.shelved = nil
 	}
 }
 
