@@ -131,7 +131,7 @@ A model that had written none of them read each, up to f0baf1f9.
 | Three fixed cases were deleted for Go tests that check less | Weaker | They are back in `test/known/timed`, which CI does not run, since they depend on timing |
 | The lifted fence lost its short `backend-wait`; the tenants got a larger budget; the computed process ID lost its `CAST` | Weaker | Restored |
 | The stopped listening backend got 60 s for 8, and may end its clients | Weaker | 20 s, and the first text is an open case |
-| The bound on definitions is tested under a memory limit of 32 MiB | Weaker: the default bound has no test | Not mended |
-| No row tests a key that is cut to hours. A merged insert with a Flush behind its Bind is in no test of durability | Gaps | The first has its row again, for a default; an index's text is no longer read. The second is not mended |
+| The bound on definitions is tested under a memory limit of 32 MiB | Weaker: the default bound has no test | `TestDefinitionsAreBoundedWithoutAMemoryLimit` has the default, with drawn sizes and no server. The case shows that trimming frees memory |
+| No row tests a key that is cut to hours. A merged insert with a Flush behind its Bind is in no test of durability | Gaps | The first has its row again, for a default; an index's text is no longer read. The second has `TestMergedInsertWithAFlushCommitsDurably` |
 | A lone `pg_backend_pid()` need not equal the login's ID | Weaker, as on 0.3.0 | In the known issues |
 | Stages that need ICU are skipped on an older server without it; other set-ups follow the new budget | As strict | |

@@ -66,11 +66,11 @@ func (s *session) settleChannels() error {
 	}
 	s.m.metrics.probes.channels.Inc()
 	rows, err := s.ask(channelsSQL)
-	switch {
-	case err == nil && s.listensAlone():
-		s.keepChannels(slices.Concat(rows...))
+	switch listed := slices.Concat(rows...); {
+	case err == nil && (s.listensAlone() || ch.Lent == nil && s.hubIsShutOut(listed)):
+		s.keepChannels(listed)
 	case err == nil:
-		err = s.adoptChannels(slices.Concat(rows...))
+		err = s.adoptChannels(listed)
 	case ch.Lent == nil:
 		return err // it may be tried again, since the hub delivers nothing meanwhile
 	}

@@ -226,22 +226,29 @@ func (m *Manager) catalog(name string) *database {
 
 // trimCatalogs empties the largest catalogs but one, while all together have too many definitions.
 func (m *Manager) trimCatalogs(spared *database) {
-	const most, limitEach = 1 << 20, 2 << 10 // each takes about a quarter of that
 	m.mu.Lock()
 	all := slices.Collect(maps.Values(m.catalogs))
 	m.mu.Unlock()
+	for _, d := range excessCatalogs(all, (*database).Size, spared) {
+		d.Empty()
+	}
+}
+
+// excessCatalogs returns those to empty.
+func excessCatalogs(all []*database, size func(*database) int, spared *database) (chosen []*database) {
+	const most, limitEach = 1 << 20, 2 << 10 // each takes about a quarter of that
 	sizes, excess := map[*database]int{}, -int(min(most, debug.SetMemoryLimit(-1)/limitEach))
 	for _, d := range all {
-		sizes[d] = d.Size()
+		sizes[d] = size(d)
 		excess += sizes[d]
 	}
 	slices.SortFunc(all, func(a, b *database) int { return sizes[b] - sizes[a] })
 	for _, d := range all {
 		if excess > 0 && d != spared {
-			d.Empty()
-			excess -= sizes[d]
+			chosen, excess = append(chosen, d), excess-sizes[d]
 		}
 	}
+	return chosen
 }
 
 // forgetUnusedCatalogs needs m.mu.

@@ -4,6 +4,8 @@
 
 **How it showed:** Under `max-role-backends = 8`, blocked rows took seven places and their lock's holder the eighth. An insert into another table waited.
 
+Another model found the same with a listener in the holder's place (`hang-blocked-rows-and-a-listener-fill-a-roles-limit`, which the unit test stands for).
+
 **Cause:** Waiters leave one place beside the pins, and open transactions are not counted.
 
 **Fix:** They also leave a place beside each client's lease that is older than the row's request, listeners' included. The holder's is always older. Counting all leases would have left a busy role one waiter,

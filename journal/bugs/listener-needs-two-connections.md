@@ -9,6 +9,9 @@
 **Fix:** Under a limit of no more than one for each node, on the role or the database, a client listens on its own backend, which it pins while it has a channel. Its notifications are relayed as they come.
 Listening as the proxy's own role was rejected on paper, since whoever may end a role's sessions must be able to end its listening.
 
+Another model found the same under a limit of three (`hang-transactions-that-listen-fill-a-roles-limit-and-wait-for-their-own-feed`): three transactions that had listened each kept a backend until the shared one was there, and were ended.
+They now stay on their own too, once the limit has refused the shared one. That holds only while the login has no more clients than its limit, since their pins would shut the rest out for good. With more, such a circle still ends its clients after `backend-wait`; directly the further clients could not have connected.
+
 **Cost:** Such a client's inserts do not merge while it listens, and a second client of the role gets 53300 meanwhile, as it would directly. A limit that is lowered to one under a listener still leaves that without a backend.
 
-**Tests:** The case, and `hang-listener-under-a-limit-of-one-differs`, which is seeded.
+**Tests:** Both cases, and `hang-listener-under-a-limit-of-one-differs`, which is seeded.

@@ -14,3 +14,14 @@
 | With | 1,585 | 498 | 6 | 21.5 s |
 
 The longest wait hardly fell, and the lease passed by the budget's reserves, so it was not kept. A backend serves one role, so a round takes a login for each, and enough roles outlast any timeout.
+
+**Kept, and only a part of a fix.** Two logins at a time for each class left the server's cores to the roles that had a backend. A request that has waited for 3 s now has its login made at once (`TestRequestThatHasWaitedLongEvictsBesideOthers`).
+The case, on 18, on three cores of a very busy machine:
+
+| | Answers | Refused | Longest wait |
+|---|---|---|---|
+| Before, two runs | 24,532; 41,474 | 174; 29 | 30 s |
+| After, two runs | 4,381; 3,646 | 0; 0 | 21 s; 23 s |
+
+**Cost.** The few roles that had a backend got most of those answers, so such a node answers far fewer in all, and its server does little but logins. A round still takes a login for each role, so the case stays open for more roles or a slower server.
+Nothing is left to try but to let a request outwait its limit.

@@ -94,6 +94,39 @@ func TestOwnCancelLeavesALoneInsertWaitingForItsStandby(t *testing.T) {
 	})
 }
 
+// The same two demands hold for an insert that merges although it has a Flush behind its Bind.
+func TestMergedInsertWithAFlushCommitsDurably(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := stageWithoutStandby(t, install)
+		step := parseMessages(t, "P - INSERT INTO keyless VALUES ('a') | B | H | E | S")
+		expectWait(t, s, s.proxied.With("client_min_messages", "error").Dial(t), step, "a cancelled wait")
+
+		c, answer, before := s.proxied.With("client_min_messages", "error").Dial(t), make(chan harness.Transcript, 1), s.proxy.Metrics(t)
+		go func() { answer <- c.Do(step) }()
+		for range 3 {
+			harness.Eventually(t, "a wait for the standby", func() bool {
+				return len(answer) > 0 || s.watcher.MustQuery(t, "SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'app'") != nil
+			})
+			harness.Must(t, c.Cancel(s.proxy.Addr))
+		}
+		if len(answer) > 0 {
+			t.Fatalf("with no standby:\n%v", <-answer)
+		}
+		standby, err := s.pg.Standby(t.Context(), localpg.Options{})
+		harness.Must(t, err)
+		t.Cleanup(func() { harness.Must(t, standby.Stop()) })
+		replies := <-answer
+		if expectEnding(t, replies, "", "I"); len(replies.Lines("CommandComplete")) != 1 || replies.Lines("NoticeResponse") != nil {
+			t.Errorf("got:\n%v", replies)
+		}
+		if merged := s.proxy.Metrics(t).Since(before).Inserts("merged"); merged != 1 {
+			t.Errorf("%v rows merged", merged)
+		}
+		expectValues(t, c, "SELECT count(*), current_setting('synchronous_commit') FROM keyless WHERE v = 'a'", "2|on")
+	})
+}
+
 // The server's own warnings have no context, like the one about a standby.
 func TestWarningAtCommitLeavesNoDoubt(t *testing.T) {
 	eachQuietStage(t, nil, func(t *testing.T, s *stage) {

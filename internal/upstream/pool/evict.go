@@ -40,7 +40,7 @@ func (l *ledger) planScarce(r *request, limits limits, free bool, now time.Time)
 		return move{action: open}
 	case r.trial() && l.full.refused(r) && !slices.ContainsFunc(l.slots, mayTake):
 		return move{action: refuse, refusal: l.full.refusal}
-	case !l.budget.mayEvict(q.class):
+	case !l.budget.mayEvict(q.class, waited):
 		return move{action: stay}
 	case own.coming+own.stuck == 0: // nothing else will serve it
 		return replace(l.cheapest(mayTake))

@@ -204,3 +204,16 @@ func TestWaitersLeaveAPlaceBesideOpenTransactions(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestThatHasWaitedLongEvictsBesideOthers(t *testing.T) {
+	c := newScene(24)
+	for i := range c.budget.size {
+		c.leases(c.queue("shop", strconv.Itoa(i), Session), 1)
+		c.discharge(c.slots[i])
+		c.park(c.slots[i], start)
+	}
+	c.budget.evicting[Session] = 2
+	r := c.asks(c.queue("shop", "late", Session), start)
+	c.expect(t, start.Add(time.Second), nil, stay)
+	c.expect(t, start.Add(hurryAfter), r, open)
+}

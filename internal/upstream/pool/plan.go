@@ -156,7 +156,8 @@ func (l *ledger) planLimited(r *request, now time.Time) (m move, settled bool) {
 	if victim != nil {
 		return replace(victim), true
 	}
-	if slices.ContainsFunc(l.slots, func(s *slot) bool { return shares(s) && back(s) }) {
+	patient := !r.fresh && r.queue.class != Lookup // a connected client waits for any: a pin may be brief, and the refusal may be out of date
+	if slices.ContainsFunc(l.slots, func(s *slot) bool { return shares(s) && (patient || back(s)) }) {
 		return move{action: stay}, true
 	}
 	return r.turnAway(), true

@@ -31,10 +31,20 @@ func (p *Pool) HasOnePlace(login backend.Login) bool {
 	return role > 0 && role <= p.nodes() || database > 0 && database <= p.nodes()
 }
 
+// FitsLimit reports whether a login has a CONNECTION LIMIT that would admit each of its clients directly, and whether that has lately refused a backend.
+func (p *Pool) FitsLimit(login backend.Login) (fits, reached bool) {
+	p.mu.Lock()
+	defer p.unlock()
+	g := p.group(login)
+	role, database := g.rights.Limits()
+	within := func(limit int) bool { return limit <= 0 || g.members.Len() <= limit }
+	return max(role, database) > 0 && within(role) && within(database), g.limited() && time.Since(g.retry) < lastBackoff
+}
+
 // leavesRoom reports whether nobody would miss so many more places. A long wait shows any other limit than the budget.
 func (p *Pool) leavesRoom(more int) bool {
 	waits := func(q *queue) bool { return q.head() != nil && time.Since(q.head().arrived) > longPinWait }
-	return !p.paused && p.budget.room(another) > more && !slices.ContainsFunc(p.queues, waits)
+	return !p.paused && p.outage.Cause == nil && p.budget.room(another) > more && !slices.ContainsFunc(p.queues, waits)
 }
 
 // Renewable reports whether the backend's login can still open another. If that takes a password, it finds out by logging in.
