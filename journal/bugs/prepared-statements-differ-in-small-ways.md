@@ -2,7 +2,7 @@
 
 Found by models that compared a node with a direct connection. The manual stated these as limits. A direct connection does none of them, so each is an open case now.
 
-| Case | Why it stays (judged on paper, unless a link says more) |
+| Case | Why it stays ([three were later built](six-attempts-on-statements-and-plans.md)) |
 |---|---|
 | `wrong-prepared-statement-fails-after-enum-label-rename`, `wrong-function-reads-its-literals-anew` | Only the first backend has the old reading, and [a pin for each](../imitation.md) would refuse most clients |
 | `wrong-prepared-statement-gets-its-generic-plan-at-another-use` | The server compares costs that it keeps for each copy |
