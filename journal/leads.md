@@ -35,6 +35,7 @@ Models that had not written the code tested 0.3.0, and then each group of fixes.
 - In campaigns with 12 backends or many upgrades, on overloaded cores, some requests waited 30 s. Under constant migrations and three zones, one load ran at half of 0.3.0's rate.
 - Campaigns report sessions that end with "has not run" outside any fault. In three of three that were traced, the request before had spanned a fault, which ends a direct session too.
 - A user's own `pg_backend_pid()` is ignored. Notices can come on the other side of a RowDescription.
+- Nothing bounds the locks of many plain tables in one shared flush. A script with 600 tables of 14 indexes did not fill a small lock table, since its flushes stayed small.
 - DDL during a backlog of rounded times gave 53000 twice.
 - A count of 0 may skip its barrier under `DISABLE MERGING`. Flushes that have `remote_apply` by a default can fill a role's limit. A transaction can wait for a pin that its own waiters hold.
 - Under a grain that is a millisecond or unknown, rounded keys can still meet in units whose keys only overlap. That [has no case](bugs/triggers-hide-a-rounded-key.md).

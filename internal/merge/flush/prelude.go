@@ -55,6 +55,7 @@ func (p *program) prelude() *failure {
 		return failure
 	}
 	if time.Since(began) > latePrelude {
+		p.call(&rollBack) // no check follows, and tryClause may have fired a new trigger
 		p.runHarmless()
 		return &failure{err: errLatePrelude}
 	}
