@@ -267,10 +267,9 @@ func (s *session) admit(st *prepared.Statement, params [][]byte) error {
 	if err := s.surveySequences(st, v, early); err != nil {
 		return err
 	}
-	if s.account(summary, v); !summary.Early {
-		if err := s.readChecks(v); err != nil || s.skipping {
-			return err
-		}
+	s.account(summary, v)
+	if err := s.readChecks(summary, v); err != nil || s.skipping {
+		return err
 	}
 	s.noteVanishing(st, v)
 	s.notePlans(summary, v)

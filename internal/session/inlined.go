@@ -11,6 +11,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -47,13 +48,13 @@ func (in *inlined) noteUsed(v *plain.Verdict) {
 }
 
 // readChecks comes ahead of a statement that has been accounted for. The caller must check s.skipping.
-func (s *session) readChecks(v *plain.Verdict) error {
+func (s *session) readChecks(text *classify.Summary, v *plain.Verdict) error {
 	in := s.link.inlined()
 	if in == nil || !v.Kinds.Has(plain.KeepsRight) || v.Kinds.Has(plain.KeepsStyle) || v.Level == plain.Owner || s.link.unfit || s.tx == wire.TxFailed {
 		return nil
 	}
 	c := checksOf(v)
-	if _, tried := in.blocks[c]; tried {
+	if _, tried := in.blocks[c]; tried || text.Early && !s.mayRunApart() { // it would take the snapshot
 		return nil
 	}
 	allowed, err := s.askAhead("SELECT WHERE "+backend.MayRunBlocksSQL, s.mayRunApart())

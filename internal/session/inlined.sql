@@ -6,7 +6,8 @@ DECLARE
   withheld pg_catalog.oid[]; guarded pg_catalog.oid[]; names pg_catalog.text[]; common pg_catalog.text; weakest pg_catalog.text;
   login pg_catalog.name; alike pg_catalog.bool; one pg_catalog.oid; refused pg_catalog.bool := true;
 BEGIN
-  PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true), pg_catalog.set_config('jit', 'off', true);
+  PERFORM pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true), pg_catalog.set_config('jit', 'off', true),
+    pg_catalog.set_config('exit_on_error', 'off', true);
   login := convert_from(decode('%[1]s', 'hex'), 'UTF8');
   SELECT count(DISTINCT lacks) <= 1, min(lacks), (array_agg(rolname ORDER BY rolname <> login))[1] INTO alike, withheld, weakest
   FROM (SELECT rolname, ARRAY(SELECT f FROM unnest(%[3]s) f WHERE NOT has_function_privilege(oid, f, 'EXECUTE'))

@@ -221,10 +221,9 @@ func (s *session) accountForExecute(st, text *prepared.Statement) error {
 	if !s.mayRun(v) || s.refusesCreating(kindsOf(v)) {
 		return nil
 	}
-	if s.account(summary, v); !text.Summary.Early {
-		if err := s.readChecks(v); err != nil || s.skipping {
-			return err
-		}
+	s.account(summary, v)
+	if err := s.readChecks(text.Summary, v); err != nil || s.skipping {
+		return err
 	}
 	if lexer := sqltext.NewLexer(text.SQL, s.dialect); v.Kinds.Has(plain.Skips) && (text.Summary.Count > 1 || !lexer.Is(lexer.Next(), "execute")) {
 		l.reach.Kinds |= plain.SkipsWithin // as under EXPLAIN, whose tag does not tell

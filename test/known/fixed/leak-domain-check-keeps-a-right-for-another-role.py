@@ -39,6 +39,10 @@ def case(site):
     def compare(*step):
         same(insert(server, *step), insert(node, *step), str(step))
 
+    strict = node.wire("gateway", options="-c exit_on_error=on")
+    reply = strict.query("BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL ROLE web; INSERT INTO mails VALUES ('a@b'); COMMIT")
+    expect(reply.ok, f"a client that allows no error got {reply}")
+
     for login, roles in (("gateway", ("web", "guest", "")), ("app", ("web", "guest", "")), ("strong", ("web", ""))):
         before = server.log().count(f"authorized: user={login}")
         for _ in range(TIMES):
