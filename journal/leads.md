@@ -44,4 +44,5 @@ Models that had not written the code tested 0.3.0, and then each group of fixes.
 - `explain` says "Merged" for a literal `'now'`, and under `session_replication_role = replica`. A password login in a `PAUSE` seems to open a backend. After an `UPGRADE`, five old pins of 16 backends left room for one.
 - Campaigns gave three 53000 across two pauses, and five 57P01 around `FINISH UPGRADE` and an eviction. None was traced.
 - A strict campaign on 18 (f0baf1f9; 99 faults, 310,000 confirmed rows) lost and doubled nothing. Besides known issues, it had a pipeline's 08006 and a read's 08007 that were not traced.
+- By reading: a lone call of a user's own `pg_terminate_backend`, ahead of `pg_catalog` on the path, is taken for the server's. A backend that is kept for its process ID may be given up only after another client has waited for a second.
 - Not tried: Npgsql, Flyway, Liquibase, LDAP, TimescaleDB and Citus.

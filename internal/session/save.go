@@ -124,7 +124,7 @@ func (s *session) collect() error {
 	err := s.settleStatements()
 	if s.owns() { // its backend keeps the rest. The proxy's own waits need its timeouts
 		s.endDroppedDraw(l.whereDrawn(), false)
-		return cmp.Or(err, s.probeSettings(&plain.State{Settings: r.Settings, Defaults: r.Defaults}), unsettled)
+		return cmp.Or(err, s.probeSettings(&plain.State{Settings: r.Settings, Locals: r.Locals, Defaults: r.Defaults}), unsettled)
 	}
 	// Sequences are read even if that fails, or a session that is pinned for it would give their old values.
 	if l.mayDraw() {
