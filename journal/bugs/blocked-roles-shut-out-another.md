@@ -15,3 +15,13 @@ The fixed spare places stay for logins that come later. It does not matter what 
 No reserve can cover any number of roles. What is left to try is to take a backend back, by cancelling a first statement that waits and running it later. That was not built, since a cancel can land after the lock is granted.
 
 **Test.** The case, and `TestBlockedRolesShutOutNoOther`, which draws budgets, roles and uses.
+
+**Built, and not kept.** A role without a backend could also have the last spare place, which is kept for another database. On 18, with 24 backends, one run each:
+
+| The read of a free table by | As it is | With that |
+|---|---|---|
+| The third role | Waits | Answered |
+| A fourth, once the third is blocked too | Waits | Waits |
+| A client of another database | Answered | Waits |
+
+So the case passes, the bug moves by one role, and a blocked database stops the others.

@@ -6,7 +6,7 @@
 
 **Cause:** The shared listening backend logs in as that role, and statements need another.
 
-**Fix:** Under a limit of no more than one for each node, on the role or the database, a client listens on its own backend, which it pins while it has a channel. Its notifications are relayed as they come.
+**Fix:** Under a limit of no more than one for each node, on the role or the database, a login's only client listens on its own backend, which it pins while it has a channel. Its notifications are relayed as they come.
 Listening as the proxy's own role was rejected on paper, since whoever may end a role's sessions must be able to end its listening.
 
 Another model found the same under a limit of three (`hang-transactions-that-listen-fill-a-roles-limit-and-wait-for-their-own-feed`): three transactions that had listened each kept a backend until the shared one was there, and were ended.
@@ -14,4 +14,6 @@ They now stay on their own too, once the limit has refused the shared one. That 
 
 **Cost:** Such a client's inserts do not merge while it listens, and a second client of the role gets 53300 meanwhile, as it would directly. A limit that is lowered to one under a listener still leaves that without a backend.
 
-**Tests:** Both cases, and `hang-listener-under-a-limit-of-one-differs`, which is seeded.
+A model that read the fix found that it first pinned too many: superusers, to whom no limit applies, and each of several clients that had shared two backends (`hang-superusers-listeners-are-pinned-by-a-limit-that-does-not-apply`, `wrong-listeners-past-a-small-connection-limit-are-refused`). Both are mended.
+
+**Tests:** Those cases, and `hang-listener-under-a-limit-of-one-differs`, which is seeded.

@@ -22,3 +22,15 @@ old password, and the protocol cannot ask a client to log in again. Only a backe
 | `wrong-new-password-ends-clients-whose-role-has-no-backend` | No login's second backend takes another's last | The role kept its backend. But each idle role then takes a transaction from the busy ones, down to one, so it was not kept. [Up to half](blocked-roles-shut-out-another.md) are now promised. With more roles than backends nothing is left to try |
 
 Nothing was built for `wrong-pins-end-the-other-clients-of-an-expired-password`. Six pins need six backends from before an expiry that the node cannot foresee, so only a backend for each client would do.
+
+## Why the three open cases have no fix
+
+These hold for any node that keeps to `max-backends`, whatever its policy. Nothing new was built for them.
+
+| Case | Argument |
+|---|---|
+| `wrong-tenant-without-a-backend-is-ended-after-password-change` | What `RESET` gives is fixed at a backend's login, so 16 tenants need 16 logins. At the change at most 12 exist, and afterwards the server accepts no password that the node has. Four tenants can get only an error or another's setting |
+| `wrong-pins-end-the-other-clients-of-an-expired-password` | Six sessions' locks need six processes, all opened before an `ALTER ROLE` that comes without warning. Any idle client may ask for a lock, so the node would need a backend for each, always. Thousands of clients on a few backends exclude that |
+| `wrong-new-password-ends-clients-whose-role-has-no-backend` | With more logins than backends, some login has none. Terminating its sessions then changes nothing on the server, so the node sees the same with and without it. Directly the client stays in one history and is ended in the other, and the node must be wrong in one. It ends the client, since the other error keeps an intruder |
+
+A backend of the proxy's own role that takes the client's by `SET SESSION AUTHORIZATION` needs no password, but gives the client a superuser by `RESET`.

@@ -18,3 +18,6 @@ So any cap only moves the refusal, and a higher one moves it to clients that hav
 **Not built.** A narrower rule for which migrations make an owner. A sequence's value could be held past the cap until another client needs the backend, but a migration that blocks inserts is just when one does.
 
 Judged again once [connected logins had a place each](blocked-roles-shut-out-another.md), with nothing built: the backends that are free are those very places, and a pin in one cannot be taken back.
+
+**Built, and not kept.** A pin could pass the cap if its client was the last one without a pin, so that no connected client could suffer. The case then passed. But clients also connect later.
+Of eighteen that took a lock, 1 was refused for 4. Of three transactions and four readers that came next, 6 were refused for none (one run each, on 18). Which is right depends on who comes next, which the node cannot know. Nothing is left to try.

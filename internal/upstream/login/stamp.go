@@ -46,6 +46,9 @@ func (r Rights) Known() bool { return r.database != "" && r.role != "" && r.memb
 
 // Limits returns the CONNECTION LIMIT of the role and of the database, which is the last value of each row. One that is not positive is none.
 func (r Rights) Limits() (role, database int) {
+	if _, rest, _ := strings.Cut(r.role, ","); strings.HasPrefix(rest, "t") { // a superuser has neither
+		return 0, 0
+	}
 	last := func(row string) int {
 		limit, _ := strconv.Atoi(strings.TrimSuffix(row[strings.LastIndexByte(row, ',')+1:], ")")) // the row is empty if unknown
 		return limit
