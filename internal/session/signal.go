@@ -22,15 +22,15 @@ import (
 // pg_cancel_backend or pg_terminate_backend with such an ID is replaced by a query that applies the server's rules
 // about who may, and the session signals the other client when that query's row has come, before anything more is sent.
 
-// permitSQL takes the OID of the target's role, the function's signature and name, and a condition that uses any parameter. It fails with
+// permitSQL takes the OID of the target's role, the function's signature, the column's name, and a condition that uses any parameter. It fails with
 // codeRefused unless the caller may signal that role's sessions. Only a superuser may signal a superuser's.
 // Like the server, pg_has_role goes by the present catalog and not by a snapshot. Only superusers have the role 0, which nobody is.
 const permitSQL = `SELECT CASE WHEN %[4]s AND pg_catalog.has_function_privilege('pg_catalog.%[2]s', 'EXECUTE') AND (pg_catalog.pg_has_role(pg_catalog.oid '0', 'USAGE')
 OR NOT pg_catalog.pg_has_role(pg_catalog.oid %[1]s, pg_catalog.oid '0', 'USAGE') AND (pg_catalog.pg_has_role(pg_catalog.oid %[1]s, 'USAGE') OR pg_catalog.pg_has_role('pg_signal_backend', 'USAGE'))) THEN true
 ELSE pg_catalog.current_setting('pgcarpool refuses a signal')::pg_catalog.bool END AS %[3]s`
 
-// selfSQL takes the function's name and such a condition. The server stops the statement itself, as it would directly.
-const selfSQL = "SELECT pg_catalog.%s(pg_catalog.pg_backend_pid()) WHERE %s"
+// selfSQL takes the function's name, the column's, and such a condition. The server stops the statement itself, as it would directly.
+const selfSQL = "SELECT pg_catalog.%s(pg_catalog.pg_backend_pid()) AS %s WHERE %s"
 
 const codeRefused = "42704"
 
@@ -53,7 +53,7 @@ func (s *session) signalling(st *prepared.Statement, b *wire.Bind) (*prepared.St
 	}
 	standIn := &prepared.Statement{Declared: st.Params(), Reading: s.reading(), Summary: &classify.Summary{Count: 1}, Classified: true}
 	if pid == s.pid {
-		standIn.SQL = fmt.Appendf(nil, selfSQL, signal.Function, condition)
+		standIn.SQL = fmt.Appendf(nil, selfSQL, signal.Function, signal.Column, condition)
 		return standIn, nil
 	}
 	signature, act := "pg_cancel_backend(pg_catalog.int4)", target.Cancel
@@ -61,7 +61,7 @@ func (s *session) signalling(st *prepared.Statement, b *wire.Bind) (*prepared.St
 		signature, act = "pg_terminate_backend(pg_catalog.int4, pg_catalog.int8)", target.Kill
 	}
 	permit := func(condition string) string {
-		return fmt.Sprintf(permitSQL, sqltext.QuoteLiteral(target.Role), signature, signal.Function, condition)
+		return fmt.Sprintf(permitSQL, sqltext.QuoteLiteral(target.Role), signature, signal.Column, condition)
 	}
 	if b != nil && len(b.Portal) > 0 { // SQL can put another cursor under that name before its Execute
 		s.link.runAs(permit("true"), op{hidden: true, stmt: &prepared.Statement{Signal: func() {}, Summary: standIn.Summary, Classified: true}})

@@ -33,7 +33,8 @@ func TestCancelByProcessIDReachesItsClient(t *testing.T) {
 		target, caller, locker := s.proxied.Dial(t), s.proxied.Dial(t), s.behind.Dial(t)
 		for _, call := range []harness.Step{
 			harness.Query(fmt.Sprintf("SELECT pg_cancel_backend(%d)", target.PID)),
-			harness.Extended("SELECT pg_cancel_backend($1);", target.PID), // as Knex does
+			harness.Extended("SELECT pg_cancel_backend($1);", target.PID),                                // as Knex does
+			harness.Extended("SELECT pg_cancel_backend($1::INTEGER) AS pg_cancel_backend_1", target.PID), // and SQLAlchemy
 		} {
 			harness.Must(t, target.Send(harness.Query(longSleep)))
 			awaitRunning(t, s.behind, "pg_sleep(1000)", 1)
@@ -250,6 +251,22 @@ func TestStoredProcessIDCostsNoBackend(t *testing.T) {
 			c.MustQuery(t, ";") // answered once its backend is free or pinned
 			if pins := s.console(t).MustQuery(t, "SHOW PINS"); pins != nil {
 				t.Fatalf("%s: %v", sql, pins)
+			}
+		}
+	})
+}
+
+func TestSignalKeepsItsColumnsName(t *testing.T) {
+	eachLoneNode(t, func(t *testing.T, s *stage, _ *harness.Postgres) {
+		for _, alias := range []string{"", " AS Done", ` AS "a %s ""b"""`, " as from;"} {
+			var described [2][]string
+			for i, db := range []harness.Target{s.direct, s.proxied} {
+				replies := db.Dial(t).Query(fmt.Sprintf("SELECT pg_cancel_backend(%d)%s", db.Dial(t).PID, alias))
+				expectSignalled(t, replies)
+				described[i] = replies.Lines("RowDescription")
+			}
+			if !slices.Equal(described[0], described[1]) {
+				t.Errorf("%q: %v", alias, described)
 			}
 		}
 	})

@@ -75,8 +75,16 @@ func (sc *scanner) signal(function string, c cursor) {
 	if c.advance(); c.take("::") {
 		c.advance()
 	}
-	if (err == nil && pid > 0 || text == "$1") && c.take(")") && c.atEnd() {
-		sc.out.Signal = Signal{function, uint32(pid)}
+	if (err != nil || pid == 0) && text != "$1" || !c.take(")") {
+		return
+	}
+	column := function
+	if ahead := c; ahead.take("as") && ahead.atIdent() {
+		c, column = ahead, string(ahead.lexer.Text(ahead.tok))
+		c.advance()
+	}
+	if c.atEnd() {
+		sc.out.Signal = Signal{function, uint32(pid), column}
 	}
 }
 

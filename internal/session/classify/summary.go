@@ -101,6 +101,7 @@ const (
 type Signal struct {
 	Function string // empty for any other text
 	PID      uint32 // zero for $1
+	Column   string // its name, as SQL
 }
 
 // SequenceCall is the place of a call to lastval or currval, where an expression may stand instead.
