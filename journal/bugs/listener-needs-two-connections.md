@@ -11,9 +11,10 @@ Listening as the proxy's own role was rejected on paper, since whoever may end a
 
 Another model found the same under a limit of three (`hang-transactions-that-listen-fill-a-roles-limit-and-wait-for-their-own-feed`): three transactions that had listened each kept a backend until the shared one was there, and were ended.
 They now stay on their own too, once the limit has refused the shared one. That holds only while the login has no more clients than its limit, since their pins would shut the rest out for good. With more, such a circle still ends its clients after `backend-wait`; directly the further clients could not have connected.
+That is open (`hang-transactions-of-a-crowd-that-listen-fill-a-roles-limit`). Left to try, for which there was no time: opening the shared backend before such a transaction gets its own.
 
 **Cost:** Such a client's inserts do not merge while it listens, and a second client of the role gets 53300 meanwhile, as it would directly. A limit that is lowered to one under a listener still leaves that without a backend.
 
-A model that read the fix found that it first pinned too many: superusers, to whom no limit applies, and each of several clients that had shared two backends (`hang-superusers-listeners-are-pinned-by-a-limit-that-does-not-apply`, `wrong-listeners-past-a-small-connection-limit-are-refused`). Both are mended.
+A model that read the fix found that it first pinned too many: superusers, to whom no limit applies, and each of several clients that had shared two backends (`loss-superusers-listeners-are-pinned-by-a-limit-that-does-not-apply`, `wrong-listeners-past-a-small-connection-limit-are-refused`). Both are mended. Past the cap on pins it uses the shared backend, whose refusal ends no session.
 
 **Tests:** Those cases, and `hang-listener-under-a-limit-of-one-differs`, which is seeded.
