@@ -26,7 +26,7 @@ func (p *program) noteAssignment(a Assignment, c cursor) {
 	if p.detail == nil || p.detail.row == nil {
 		return
 	}
-	a.Opaque, a.Partly = a.Opaque || c.is("?"), a.Partly || c.hasAny("case", "where")
+	a.Opaque, a.Partly = a.Opaque || c.is("?"), a.Partly || mayLeaveOut(p.fallbackOf(a, c))
 	for !c.done() {
 		name := variableAt(&c)
 		switch parts := c.takeName(); {
@@ -46,6 +46,34 @@ func (p *program) noteAssignment(a Assignment, c cursor) {
 	}
 	if p.assignments = append(p.assignments, a); len(p.assignments) > maxAssignments {
 		p.assignments = []Assignment{{To: AllColumns, Opaque: true}}
+	}
+}
+
+// fallbackOf returns x for coalesce(NEW.column, x), which only fills that column if it is NULL. Otherwise it returns the whole source.
+func (p *program) fallbackOf(a Assignment, source cursor) cursor {
+	c := source
+	if a.local || !c.take("coalesce") {
+		return source
+	}
+	inside, _ := c.takeBrackets("(", ")")
+	if items, _ := inside.split(","); c.done() && len(items) == 2 {
+		if parts := items[0].takeName(); items[0].done() && len(parts) == 2 && p.isRow(parts[0]) && parts[1] == a.To {
+			return items[1]
+		}
+	}
+	return source
+}
+
+// mayLeaveOut reports whether an expression chooses among its parts, or cuts them.
+func mayLeaveOut(c cursor) bool {
+	return c.hasAny(choosers...) || c.hasAny("case", "where", "%", "/", "&", ">>", "mod", "div", "left", "right", "substr", "substring", "split_part")
+}
+
+// noteAlias takes two names of one variable.
+func (p *program) noteAlias(one, other string) {
+	if p.detail != nil && p.detail.row != nil {
+		p.assignments = append(p.assignments,
+			Assignment{To: one, local: true, variables: []string{other}}, Assignment{To: other, local: true, variables: []string{one}})
 	}
 }
 

@@ -111,6 +111,7 @@ func (p *program) declaration(c cursor) {
 		other := p.vars.find(string(c.text()))
 		if parts := c.takeName(); len(parts) == 1 {
 			other = p.vars.find(parts[0])
+			p.noteAlias(name[0], parts[0])
 		} else if len(parts) > 1 {
 			p.fail()
 		}

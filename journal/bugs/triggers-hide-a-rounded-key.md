@@ -20,8 +20,10 @@ The same guess held rows back under a key with no time at all, if a trigger made
 
 **Cost.** More tables are one series: those whose trigger makes a key of the running clock and of `random()` alone, or of an ID in a variable, and those with a rounded time beside a computed part. After a stall, their rows that came over a millisecond apart get a commit each.
 
-**Left.** With a shorter or unknown grain, units in each row's series [stalled with no fault](rounded-keys-were-found-by-a-list.md). Nothing new was built for those.
+A model testing this fix found two forms that it had stopped spacing: `coalesce(device, id)` counted as an ID, and a variable's alias as timeless. A value that chooses among its parts, or plainly cuts them, is now no ID, and aliases are followed.
 
-**Tests.** The cases; `TestTriggersAndSpellingsHideNoRoundedKey`, all 19 of whose forms lost a row without the fix; `TestRowsWhoseTriggerMakesATimelessKeyAreNotHeldApart`.
+**Left.** An ID that a function or a default cuts short still counts as one. With a shorter or unknown grain, units in each row's series [stalled with no fault](rounded-keys-were-found-by-a-list.md). Nothing new was built for those.
+
+**Tests.** The cases; `TestTriggersAndSpellingsHideNoRoundedKey`, each of whose forms lost a row without its fix; `TestRowsWhoseTriggerMakesATimelessKeyAreNotHeldApart`.
 
 The cases of this kind slept between two sends, so a busy node or server could still read both in one grain. They now wait until each write has been read, or directly answered, and sleep then.

@@ -75,6 +75,10 @@ func TestTriggersAndSpellingsHideNoRoundedKey(t *testing.T) {
 		"part_of_a_name": {code, "NEW.code := upper(left(NEW.name, 1)) || " + stamp, others},
 		"null_is_filled": {code, "NEW.code := NEW.k || " + stamp, "(k, code) VALUES (1, NULL)"},
 		"a_variable":     {code, "v := " + stamp + "; NEW.code := v", others},
+		"an_alias":       {code, "v := " + stamp + "; NEW.code := w", others},
+		"to_an_alias":    {code, "w := " + stamp + "; NEW.code := v", others},
+		"id_as_fallback": {"id serial, " + code, "NEW.code := coalesce(NEW.k, NEW.id) || " + stamp, same},
+		"part_of_an_id":  {"id serial, " + code, "NEW.code := NEW.id / 1000 || " + stamp, same},
 		"a_helper":       {code, "NEW.code := label()", others},
 		"another_column": {code, "NEW.name := " + stamp + "; NEW.code := NEW.name", same},
 		"one_digit":      {code, "NEW.code := " + stamp + " || floor(random())", same},
@@ -93,7 +97,7 @@ func TestTriggersAndSpellingsHideNoRoundedKey(t *testing.T) {
 	schema := []string{"CREATE FUNCTION label() RETURNS text RETURN " + stamp}
 	for name, f := range forms {
 		if schema = append(schema, fmt.Sprintf("CREATE TABLE %s (k int, name text, %s)", name, f.columns)); f.body != "" {
-			schema = append(schema, fmt.Sprintf(`CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $$DECLARE v text; BEGIN %s; RETURN NEW; END$$;
+			schema = append(schema, fmt.Sprintf(`CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $$DECLARE v text; w ALIAS FOR v; BEGIN %s; RETURN NEW; END$$;
 				CREATE TRIGGER fill BEFORE INSERT ON %[1]s FOR EACH ROW EXECUTE FUNCTION %[1]s()`, name, f.body))
 		}
 	}
@@ -127,6 +131,7 @@ func TestRowsWhoseTriggerMakesATimelessKeyAreNotHeldApart(t *testing.T) {
 	eachNamed(t, map[string]string{
 		"a UUID":         "NEW.id := gen_random_uuid()",
 		"if missing":     "IF NEW.id IS NULL THEN NEW.id := sortable(); END IF",
+		"by coalesce":    "NEW.id := coalesce(NEW.id, sortable())",
 		"a slug":         "v := CASE WHEN NEW.k > 0 THEN 'a' ELSE 'b' END; NEW.id := v || NEW.n",
 		"a replaced row": "NEW.at := clock_timestamp(); RETURN coalesce(NEW, OLD)",
 		"of a serial":    "NEW.id := NEW.n || to_char(clock_timestamp(), 'SSSS')",
