@@ -100,6 +100,14 @@ func (s *session) yieldShown() error {
 	if !s.onlyShown() || s.lease.Plenty() {
 		return nil
 	}
+	err := s.hearBackend()
+	if err == nil { // a signal may be on its way, and the scrub would pass over that
+		s.link.sync(op{hidden: true, asked: true})
+		_, err = s.takeAnswer()
+	}
+	if s.link.broken != nil {
+		return s.outliveShown(err)
+	}
 	s.lease.Run()
 	s.lease.Save()
 	s.holds = 0
