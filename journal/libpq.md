@@ -29,4 +29,4 @@ PostgreSQL 19 no longer takes a carriage return for white space, so one inside a
 
 - **A password is read again only after a refusal.** Reading it for each login, as libpq does, would break an operator who writes the file before changing the role.
 - **What the node cannot honour is refused** if going on would be less safe, as with a revocation list. It used to be ignored, or sent to the server as a setting.
-- **An RSA-PSS key stays open** (`tool-server-with-an-rsa-pss-key-is-refused`). Go's TLS lacks the signature schemes for one, so a fix needs another TLS library, which was not tried. The node gets no backend, and `pgcarpool check` names the handshake.
+- **An RSA-PSS key stays open** (`tool-server-with-an-rsa-pss-key-is-refused`). Go's TLS lacks the signature schemes for one, and [so does a fork of it](bugs/server-with-an-rsa-pss-key.md). The node gets no backend, and `pgcarpool check` names the handshake.

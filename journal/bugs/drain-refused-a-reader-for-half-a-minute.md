@@ -20,3 +20,7 @@ The test is `TestDrainStopsAnsweringAClientThatIgnoresItsRefusals`.
 **Still open** is the wait (`hang-drain-behind-a-balancer-holds-a-reader-for-seconds`): the last of those inserts waited 8.5 s for the close. Closing sooner is the attempt that was undone above.
 Nothing that a client sends proves what it has read.
 Closing sooner only on a client that has no write among its unread replies would satisfy the case (judged on paper). It would leave the wait for any client that inserts, and cut off a reader that pipelines.
+
+**Tried, and not kept:** serving such a client for as long as it would have been given to read at the drain's start, and refusing it only then. After 1 MB, a client that asked for one byte every 20 ms waited 1.1 s at most.
+But one that went on reading 100 KB every 0.2 s waited 19 s, and the case, which asks without a pause, saw the close after 28 s in place of 8. Three tests of drains failed too, since a draining node then runs new statements.
+Nothing is left to try: the node would need a proof of what has been read, and a balancer passes none on.

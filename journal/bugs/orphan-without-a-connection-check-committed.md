@@ -17,4 +17,7 @@ This comes after the wait for commits, so that none which waits for a standby is
 
 **Test.** The case, in test/known/fixed.
 
-**Not built for that case:** marking each backend that has raised the setting, as by an advisory lock. Clients would see the mark and could drop it, and a `SET` inside the transaction would come before it. Nothing else was tried.
+**Not built for that case:** marking each backend that has raised the setting, as by an advisory lock. Clients would see the mark and could drop it, and a `SET` inside the transaction would come before it.
+
+**Tried for that case:** a pause that also waits for each old, running statement from the node's address. On 18, `PAUSE` then no longer returned before the orphan's commit. But it waited just as long for a direct client's statement, and had not returned after 25 s for either.
+Without the key it cannot tell them apart, so it may end neither, and a replacement at another address would see nothing. Left to try is the mark, with a second one for each live node. That is a new mechanism, and still misses a `SET` inside the transaction.

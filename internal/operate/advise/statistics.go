@@ -25,7 +25,7 @@ const (
 FROM pg_catalog.pg_extension WHERE extname = 'pg_stat_statements'`
 
 	// defaultRoleSQL takes the role under which the login's statements are booked, if it may see no other's.
-	defaultRoleSQL = `SELECT WHERE CASE WHEN NOT pg_has_role('pg_read_all_stats', 'USAGE') THEN set_config('role', NULL, false) IS NULL END`
+	defaultRoleSQL = `SELECT WHERE CASE WHEN NOT pg_catalog.pg_has_role('pg_read_all_stats', 'USAGE') THEN set_config('role', NULL, false) IS NULL END`
 
 	// statementsSQL takes the extension's schema. The last condition leaves out this program's own queries.
 	// Applications name pg_catalog too: sqlc does in its casts.
