@@ -65,7 +65,7 @@ func (c *Conn) promotedBefore(t time.Time) bool {
 func (s *search) doubtsPromotion(c *Conn) error {
 	switch {
 	case !s.listed, s.steppedDown, !c.promotedBefore(s.alive), s.MayMove && !c.promotedBefore(s.PausedAt):
-	case c.promotedBefore(s.wrote), c.resumed.lacks(s.kept):
+	case c.promotedBefore(s.confirmed.wrote), c.resumed.lacks(s.confirmed.kept):
 		return errForked
 	case s.awaited:
 		return errEarly

@@ -38,6 +38,12 @@ type milestone struct {
 	before Moment
 }
 
+// progress is how far the primary had got at a check.
+type progress struct {
+	kept  position
+	wrote time.Time
+}
+
 // history follows the primary's commits from one health check to the next.
 type history struct {
 	of      Appointment // the server
@@ -49,6 +55,8 @@ type history struct {
 	kept    position  // a synchronous standby has this much too
 	flushed uint64    // at the latest check
 	rewinds uint64    // how many primaries have lacked what was kept
+
+	confirmed progress // as of the last check at which a commit could be confirmed
 
 	checks            atomic.Uint64
 	latest, preceding milestone
@@ -151,6 +159,7 @@ func (h *history) resume(c *Conn, synchronous bool) (rewound bool) {
 	} else if next.Place != h.of.Place && h.of.Started != "" {
 		h.run = Start{}
 	}
+	h.confirmed = progress{h.kept, h.wrote}
 	h.of, h.began, h.alive, h.flushed, h.snapshot = next, time.Now(), time.Now(), 0, ""
 	h.preceding, h.latest, h.tally = milestone{}, milestone{c.resumed.lsn, h.nextMoment()}, tally{}
 	return rewound
@@ -203,6 +212,9 @@ func (u *Upstream) followHistory(ctx context.Context, c *Conn) error {
 		h.alive = began
 		h.advance(now, rows[0][2] == "t" && rows[0][3] != h.snapshot)
 		h.pass(milestone{now.lsn, moment}, rows[0][3])
+		if mark := c.LastMark(); mark == nil || !mark.Standby || !mark.Absent {
+			h.confirmed = progress{h.kept, h.wrote}
+		}
 	}
 	return err
 }

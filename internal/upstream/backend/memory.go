@@ -27,6 +27,7 @@ func (u *Upstream) Recall(m Memory, working bool) {
 	u.primary, u.lineage, u.inherited = identity{address: m.Address}, m.lineage(), working
 	u.left, u.former, u.rivals = m.Left, m.Former, m.Rivals
 	u.history.kept, u.history.alive, u.history.wrote = position{m.LSN, m.XID}, m.Alive, m.Wrote
+	u.history.confirmed = progress{u.history.kept, m.Wrote}
 	u.history.run, u.contest = m.Run, m.Contest
 	u.prefer(m.Address)
 }

@@ -51,21 +51,24 @@ func (u *Upstream) isDead(address string) bool {
 func (a answer) tells() bool { return a.conn != nil || errors.Is(a.err, ErrNotPrimary) }
 
 // Scout moves to a successor if Check cannot see that the primary has been made read-only. It also finds out whether dead hosts are back,
-// and whether the node has missed a promotion.
-func (u *Upstream) Scout(ctx context.Context, moved func()) {
+// and whether the node has missed a promotion. It reports whether it has seen a successor.
+func (u *Upstream) Scout(ctx context.Context, moved func()) (rivalled bool) {
 	generation, blind := u.Generation(), u.blind.Load()
 	due := func(address string) bool {
 		last := u.lastReport(address)
 		return !u.config.Standby && (last.generation != generation || time.Since(last.at) > reportLife)
 	}
 	u.visit(ctx, func(address string) bool { return generation > 0 && (blind || u.isDead(address) || due(address)) }, func(a answer) {
-		if blind && a.conn != nil && u.succeeds(a.conn) || a.tells() && due(a.address) && u.reconsider(ctx, a, generation) {
+		successor := a.conn != nil && u.succeeds(a.conn)
+		rivalled = rivalled || successor
+		if blind && successor || a.tells() && due(a.address) && u.reconsider(ctx, a, generation) {
 			u.lookBack(ctx)
 			if _, err := u.enrol(ctx, a.conn, a.index, generation); err == nil {
 				moved()
 			}
 		}
 	})
+	return rivalled && generation == u.Generation()
 }
 
 // lookBack reads how far a primary that still answers has got, so that a successor which has all of that costs no client its session.

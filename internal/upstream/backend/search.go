@@ -72,7 +72,7 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 	}
 	answers := u.ask(ctx, &s, login)
 	u.mu.Lock() // the primary may have been checked meanwhile
-	s.former, s.rivals, s.kept, s.alive, s.wrote = u.former, u.rivals, u.history.kept, u.history.alive, u.history.wrote
+	s.former, s.rivals, s.kept, s.alive, s.confirmed = u.former, u.rivals, u.history.kept, u.history.alive, u.history.confirmed
 	u.mu.Unlock()
 	s.awaited = time.Since(s.alive) < u.config.ConnectTimeout
 	for _, a := range answers {
@@ -149,7 +149,8 @@ type search struct {
 	outdated           []string // the addresses that the register speaks against
 	rivals             Rivals
 	kept               position
-	alive, wrote       time.Time
+	alive              time.Time
+	confirmed          progress
 	awaited            bool // the primary is back, or has only just failed
 	steppedDown        bool // it is a standby now
 }
@@ -332,7 +333,8 @@ func newest(writable []answer) (answer, error) {
 func (s *search) failure(answers []answer) error {
 	var refused, failures error
 	for _, a := range answers {
-		if errors.Is(a.err, ErrNotPrimary) && s.atPrimary(a) {
+		replaced := wire.HasCode(a.err, "57P03") && slices.ContainsFunc(answers, s.isSuccessor) // a smart shutdown leaves its backends at work
+		if (errors.Is(a.err, ErrNotPrimary) || replaced) && s.atPrimary(a) {
 			a.err = demoted{a.err}
 		}
 		switch {

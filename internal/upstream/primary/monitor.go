@@ -211,7 +211,9 @@ func (m *Monitor) scout(ctx context.Context) {
 			return
 		case <-time.After(scoutInterval):
 			m.reassert()
-			m.upstream.Scout(ctx, m.node.Moved)
+			if m.upstream.Scout(ctx, m.node.Moved) {
+				m.Doubt() // only a new login shows a smart shutdown
+			}
 			if m.node.Paused() {
 				m.Survey(ctx)
 			}
