@@ -19,6 +19,16 @@ Only the second row can lead to a drill, and then the primary has nothing that i
 **Cost.** A login every 2 s at a host that does not tell. A drill's server that boots on a listed host stops a node, if both the primary and that node have been restarted since the drill.
 
 **What remains.** Rows that were confirmed before the true primary answered, and an old primary that has never stopped: see [the note on disk](../primary-on-disk.md).
-Without `pg_monitor` only the control file dates a promotion, and any checkpoint or start makes that look late.
+Without `pg_monitor` only the control file dates a promotion. The first form went by that, and an upgrade then moved a node to a drill that had restarted. Such a node now stays.
+
+**Still open:** `loss-restart-of-an-old-primary-makes-its-successor-pass-for-a-drill`. Left to try is remembering the starts of earlier runs. It was not built: that refuses more, and each refusal had brought bugs of its own.
+
+A model testing the first form found these too, which are in test/known/fixed.
+
+| Case | Fix |
+|---|---|
+| `hang-settled-contest-returns-when-the-host-is-listed-again` | Unlisting ends the doubt for good |
+| `loss-older-process-goes-on-writing-to-a-contested-primary` | Older processes are told that they may use no server |
+| `wrong-client-outlives-its-row-when-a-contest-is-settled-for-the-successor` | That move ends all clients |
 
 **Test.** Both cases, and `loss-node-goes-on-writing-to-an-old-primary-beside-its-successor`, in test/known/fixed.

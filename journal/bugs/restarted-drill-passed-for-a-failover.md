@@ -6,11 +6,15 @@ Case: `loss-running-node-moves-to-a-drill-that-has-restarted-or-checkpointed`. F
 
 **Cause.** A promotion was dated by the control file, which each start and checkpoint writes again.
 
-**Fix.** The timeline's history file dates it. A role without `pg_monitor` goes by its first sight of that timeline, whatever the run, and the node asks the other hosts every 30 s so that this comes early.
-A client's login that cannot read the date leaves the move to the proxy's own.
+**Fix.** The timeline's history file dates it. A role without `pg_monitor` goes by its first sight of that run, and the node asks the other hosts every 30 s so that this comes early.
+A client's login that cannot read the date leaves the whole choice to the proxy's own.
 
 **Cost.** A login at each other host every 30 s.
 
-**What remains,** by reading. Without `pg_monitor`, a drill that the node has not reached before its latest checkpoint or start.
+**Still open** without that role: `loss-node-without-pg-monitor-moves-to-a-drill-that-has-restarted`. Keeping the first date across the drill's restarts was tried and undone: a rebuilt standby gets the same timeline again,
+so a true failover was refused (`hang-real-failover-gets-the-date-of-an-earlier-drill`), and an upgrade forgot the date. Nothing else that such a role may read tells two promotions apart.
+
+A model testing the first form found two more, which are in test/known/fixed. The refused query ended the login (`hang-failover-is-never-followed-under-exit-on-error`), so that setting is now lifted for it.
+And a client's search skipped the successor that it could not date (`loss-clients-dial-takes-the-old-primary-beside-its-answering-successor`).
 
 **Test.** The case, in test/known/fixed.

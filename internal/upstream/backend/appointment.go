@@ -45,7 +45,7 @@ func (u *Upstream) Reannounce(ctx context.Context) error {
 	defer u.electing.Unlock()
 	var a Appointment
 	u.mu.Lock()
-	if u.Lists(u.primary.address) {
+	if u.Lists(u.primary.address) && !u.Lists(u.contest.By) {
 		a = Appointment{u.place(), u.primary.started}
 	}
 	u.mu.Unlock()

@@ -21,40 +21,38 @@ var (
 )
 
 // span is when something has happened.
-type span struct{ earliest, latest time.Time }
-
-// promotion is the date that a host's timeline was first given.
-type promotion struct {
-	lineage
-	span
+type span struct {
+	earliest, latest time.Time
+	sure             bool // or it may have been at any earlier time
 }
 
 // promotionSQL gives the age of a timeline's history file, in whole seconds. It needs pg_monitor.
-const promotionSQL = alike + "SELECT max(date_part('epoch', now() - modification)::numeric) FROM pg_ls_waldir() WHERE name = '%08X.history'"
+const promotionSQL = alike + `SET LOCAL exit_on_error = off;
+SELECT max(date_part('epoch', now() - modification)::numeric) FROM pg_ls_waldir() WHERE name = '%08X.history'`
 
-// datePromotion takes a successor. Without its history file, the control file's time at the first login counts,
-// since each checkpoint and start writes that too. That login must be the proxy's own, which may have more rights.
+var errUndated = errors.New("the role may not read when it was promoted, and the proxy's own login has yet to")
+
+// datePromotion takes a successor. Without its history file, the control file's time at the first login to its run counts,
+// since each checkpoint writes that too. That login must be the proxy's own, which may have more rights.
 func (u *Upstream) datePromotion(c *Conn, own bool) error {
+	if first, met := u.promotions.Load(c.appointment()); met {
+		c.promoted = first.(span)
+		return nil
+	}
 	asked := time.Now()
 	row, err := c.readRow(fmt.Sprintf(promotionSQL, c.lineage.timeline), 1)
-	stored, _ := u.promotions.Load(c.server.address)
-	switch first, _ := stored.(promotion); {
-	case err != nil:
-		return err
-	case row != nil && row[0] != "":
-		written, err := secondsAgo(row[0])
-		if err != nil {
-			return err
-		} else if written.Before(c.promoted.latest) { // or it has been copied since
-			c.promoted = span{written.Add(-time.Since(asked)), written.Add(time.Second)}
+	if row != nil && row[0] != "" {
+		var written time.Time
+		if written, err = secondsAgo(row[0]); err == nil && written.Before(c.promoted.latest) { // or it has been copied since
+			c.promoted = span{written.Add(-time.Since(asked)), written.Add(time.Second), true}
 		}
-	case first.lineage == c.lineage:
-		c.promoted = first.span
-	case !own:
-		return errors.New("the role may not read when it was promoted, and the proxy's own login has yet to")
 	}
-	u.promotions.Store(c.server.address, promotion{c.lineage, c.promoted})
-	return nil
+	if err == nil && !own && !c.promoted.sure {
+		return errUndated
+	} else if err == nil {
+		u.promotions.Store(c.appointment(), c.promoted)
+	}
+	return err
 }
 
 func (c *Conn) promotedBefore(t time.Time) bool {

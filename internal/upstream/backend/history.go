@@ -212,7 +212,7 @@ func (u *Upstream) followHistory(ctx context.Context, c *Conn) error {
 		h.alive = began
 		h.advance(now, rows[0][2] == "t" && rows[0][3] != h.snapshot)
 		h.pass(milestone{now.lsn, moment}, rows[0][3])
-		if mark := c.LastMark(); mark == nil || !mark.Standby || !mark.Absent {
+		if mark := u.commits.mark.Load(); mark == nil || !mark.Standby || !mark.Absent {
 			h.confirmed = progress{h.kept, h.wrote}
 		}
 	}

@@ -79,7 +79,6 @@ func (c *Conn) readLineage() error {
 	if row != nil {
 		c.lineage.system = row[0]
 		c.promoted.latest, err = secondsAgo(row[1])
-		c.promoted.earliest = c.promoted.latest.Add(-time.Second)
 	}
 	if err != nil {
 		return err
@@ -107,6 +106,7 @@ func (u *Upstream) checkLineage(c *Conn, own bool) error {
 		}
 	}
 	u.mu.Lock()
+	follows := u.appointed != nil
 	primary, place, newest, left, err := u.primary, u.place(), u.lineage, u.left, u.checkAppointed(c)
 	u.mu.Unlock()
 	if err != nil {
@@ -117,7 +117,7 @@ func (u *Upstream) checkLineage(c *Conn, own bool) error {
 	if err := c.readLineage(); err != nil {
 		return err
 	}
-	if primary.address != "" && primary.address != c.server.address && c.lineage.succeeds(newest) {
+	if !follows && primary.address != c.server.address && c.lineage.succeeds(newest) {
 		if err := u.datePromotion(c, own); err != nil {
 			return err
 		}

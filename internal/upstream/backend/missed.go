@@ -71,13 +71,14 @@ func (u *Upstream) reconsider(ctx context.Context, a answer, generation uint64) 
 	if successor {
 		u.lookBack(ctx)
 	}
+	defer u.shareContest(ctx, u.Memory().Contest)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	run, kept := u.history.run, u.history.kept
 	switch {
 	case generation != u.Generation():
 		return false
-	case !successor, slices.Contains(u.former, a.conn.place()), a.conn.promotedBefore(run.Preceded):
+	case !successor, !a.conn.promoted.sure, slices.Contains(u.former, a.conn.place()), a.conn.promotedBefore(run.Preceded):
 	case u.contest.By == "" && a.conn.promoted.earliest.Before(run.Born) && !a.conn.promotedBefore(run.Stopped) && 0 < kept.xid && kept.xid <= run.XID:
 		return true
 	case a.conn.promoted.latest.Before(run.Born):
@@ -97,29 +98,53 @@ func (u *Upstream) checkContest(p Place) error {
 	return fmt.Errorf("%w: %s was promoted before this server started, so %w%s", ErrNotPrimary, u.contest.By, errContested, toSettle)
 }
 
+// shareContest has the node's older processes stop or go on, if the contest is no longer what it was.
+func (u *Upstream) shareContest(ctx context.Context, was Contest) {
+	if u.Memory().Contest == was {
+		return
+	}
+	if err := u.Reannounce(ctx); err != nil {
+		u.log.Warn("the node's other processes have not all followed", "error", err)
+	}
+}
+
 // contested returns why a search may take none of its answers.
-func (u *Upstream) contested(s *search, answers []answer) error {
+func (u *Upstream) contested(ctx context.Context, s *search, answers []answer) error {
 	u.mu.Lock()
-	if slices.ContainsFunc(answers, func(a answer) bool { return a.address == u.contest.By && a.conn == nil && a.tells() }) {
+	was, place := u.contest, u.place()
+	settled := was.By != "" && (!u.Lists(was.By) || slices.ContainsFunc(answers, func(a answer) bool { return a.address == was.By && a.conn == nil && a.tells() }))
+	if settled {
 		u.contest = Contest{}
 	}
-	place := u.place()
-	u.mu.Unlock()
+	if u.mu.Unlock(); settled {
+		u.shareContest(ctx, was)
+	}
 	contest := u.checkContest(place)
 	for _, a := range answers {
-		if contest != nil && s.atPrimary(a) && (!a.tells() || errors.Is(a.err, errContested)) { // that it has stopped may be a fault
+		switch {
+		case contest != nil && s.atPrimary(a) && (!a.tells() || errors.Is(a.err, errContested)): // that it has stopped may be a fault
 			return s.failure([]answer{{address: a.address, err: contest}})
+		case errors.Is(a.err, errUndated) && !slices.ContainsFunc(answers, s.settledBy):
+			return s.failure([]answer{a})
 		}
-		if a.conn == nil || s.primary != (identity{}) {
-			continue
-		}
-		later, _ := u.followers(a.conn.appointment())
 		for _, older := range answers {
-			if older.conn != nil && a.conn.lineage.succeeds(older.conn.lineage) &&
-				slices.ContainsFunc(later, func(e entry) bool { return e.is(older.conn.appointment()) && !e.Back }) {
+			if s.primary == (identity{}) && a.conn != nil && older.conn != nil && u.usedAfter(older.conn, a.conn) {
 				return fmt.Errorf("%s and %s: %w", older.address, a.address, errBothUsed)
 			}
 		}
 	}
 	return nil
+}
+
+// usedAfter reports whether a node that did not list a successor has started on the older server since that was last used.
+// A standby that was rebuilt and has just been promoted can have the address and timeline of an earlier successor.
+func (u *Upstream) usedAfter(older, successor *Conn) bool {
+	if !successor.lineage.succeeds(older.lineage) {
+		return false
+	}
+	all := u.entries(older.lineage.system)
+	i := slices.IndexFunc(all, func(e entry) bool {
+		return e.Started == successor.server.started || e.Place == successor.place() && successor.resumed.clean
+	})
+	return i >= 0 && slices.ContainsFunc(all[i+1:], func(e entry) bool { return e.is(older.appointment()) && !e.Back })
 }

@@ -174,6 +174,9 @@ func (u *Upstream) enrol(ctx context.Context, c *Conn, hostIndex int, began uint
 		return nil, err
 	}
 	rewound := isNew && u.history.resume(c, u.sureOfStandby()) && c.lineage.mayBeOf(u.lineage)
+	if isNew && u.contest.By == c.server.address { // it has nothing of the run that clients have seen
+		u.history.doubt, u.history.unmeasured = 1, false
+	}
 	if isNew && u.config.Standby && u.primary != (identity{}) {
 		u.history.rewinds++ // it may be behind what clients have read
 	}

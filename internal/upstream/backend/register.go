@@ -90,7 +90,7 @@ func (u *Upstream) followers(a Appointment) (later []entry, left bool) {
 		case e.is(a):
 			later, left, outlived = nil, true, e.Outlived
 		case e.Turn <= outlived && u.mayBeOutlived(e), e.Since != 0 && e.Since <= outlived && !u.Lists(e.Address):
-		case a.lineage().succeeds(e.lineage()) && !e.Back && (!left || e.Address == a.Address):
+		case a.lineage().succeeds(e.lineage()) && !e.Back:
 		case e.Address == a.Address:
 			later = nil
 		case e.lineage().succeeds(a.lineage()):

@@ -36,9 +36,6 @@ func (u *Upstream) noteAnswer(ctx context.Context, a answer) answer {
 	if ctx.Err() == nil {
 		u.dead.Store(a.address, isTimeout(a.err))
 	}
-	if errors.Is(a.err, errInRecovery) {
-		u.promotions.Delete(a.address)
-	}
 	return a
 }
 

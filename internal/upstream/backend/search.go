@@ -83,7 +83,7 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 			s.outdated = append(s.outdated, a.address)
 		}
 	}
-	best, err := answer{}, u.contested(&s, answers)
+	best, err := answer{}, u.contested(ctx, &s, answers)
 	if err == nil {
 		best, err = s.choose(answers)
 	}
@@ -113,7 +113,7 @@ func (u *Upstream) dialOnce(ctx context.Context, login Login, kind Kind, options
 	}
 	c, err := u.enrol(ctx, best.conn, best.index, generation)
 	if err == nil && c.Generation != generation {
-		u.noteReports(c.Generation, answers...)
+		u.noteReports(c.Generation, slices.DeleteFunc(answers, s.isSuccessor)...)
 	}
 	return c, err
 }

@@ -20,6 +20,7 @@ def case(site):
     old.program("pg_ctl", "stop", "-W", "-m", "fast" if CONTROL else "smart", "-D", old.data)
     assert until(lambda: "shutdown request" in old.log(), 60)
     new.promote()
+    new.sql("CHECKPOINT")
     time.sleep(3.5)  # a younger promotion is followed at once
     with contextlib.suppress(Refused):
         node.wire(user="other")
