@@ -17,7 +17,7 @@ def case(site):
     new.promote()
     new.sql("INSERT INTO t VALUES ('on the successor')", "CHECKPOINT")
     new.stop()
-    time.sleep(3)  # the server tells the time of a promotion in whole seconds, and the node allows two more
+    time.sleep(4)  # the server tells the time of a promotion in whole seconds, and the node allows two more
     old.start()
     node = site.proxy(f"postgres://proxy@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable")
     node.sql("INSERT INTO t VALUES ('early')")
