@@ -6,7 +6,7 @@
 
 **Cause:** The shared listening backend logs in as that role, and statements need another.
 
-**Fix:** Under a limit of one, on the role or the database, a login's only client listens on its own backend, which it pins while it has a channel. Its notifications are relayed as they come.
+**Fix:** Under a limit of one, on the role or the database, a client listens on its own backend, which it pins while it has a channel. Its notifications are relayed as they come.
 Listening as the proxy's own role was rejected on paper, since whoever may end a role's sessions must be able to end its listening.
 
 Another model found the same under a limit of three (`hang-transactions-that-listen-fill-a-roles-limit-and-wait-for-their-own-feed`): three transactions that had listened each kept a backend until the shared one was there, and were ended.
@@ -15,6 +15,6 @@ That is open (`hang-transactions-of-a-crowd-that-listen-fill-a-roles-limit`). Le
 
 **Cost:** Such a client's inserts do not merge while it listens, and a second client of the role gets 53300 meanwhile, as it would directly. A limit that is lowered to one under a listener still leaves that without a backend.
 
-A model that read the fix found that it first pinned too many: superusers, to whom no limit applies, and each of several clients that had shared two backends (`loss-superusers-listeners-are-pinned-by-a-limit-that-does-not-apply`, `wrong-listeners-past-a-small-connection-limit-are-refused`). Both are mended. Pinning under a limit of one for each node was undone too, since a later listener of that node then had no place (`hang-second-listener-under-a-limit-of-two-can-run-no-statement`); the manual asks for three for each node. Past the cap on pins it uses the shared backend, whose refusal ends no session.
+A model that read the fix found that it first pinned too many: superusers, to whom no limit applies, and each of several clients that had shared two backends (`loss-superusers-listeners-are-pinned-by-a-limit-that-does-not-apply`, `wrong-listeners-past-a-small-connection-limit-are-refused`). Both are mended. Pinning under a limit of one for each node was undone too, since a later listener of that node then had no place (`hang-second-listener-under-a-limit-of-two-can-run-no-statement`); the manual asks for three for each node. Asking that it be the login's only client was undone, since a killed predecessor may still count (`hang-restarted-listener-under-a-limit-of-one-can-run-no-statement`). Past the cap on pins it uses the shared backend, whose refusal ends no session.
 
 **Tests:** Those cases, and `hang-listener-under-a-limit-of-one-differs`, which is seeded.

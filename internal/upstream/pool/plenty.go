@@ -23,13 +23,13 @@ func (p *Pool) PlentyFor(login backend.Login) bool {
 	return p.fewPins(login, ConnectionLimits{}, 1) && p.leavesRoom(1)
 }
 
-// HasOnePlace reports whether a login has one client, which may be pinned, and a CONNECTION LIMIT of one.
+// HasOnePlace reports whether a login has a CONNECTION LIMIT of one, and that backend may be pinned.
 func (p *Pool) HasOnePlace(login backend.Login) bool {
 	p.mu.Lock()
 	defer p.unlock()
 	g := p.group(login)
 	role, database := g.rights.Limits()
-	return g.members.Len() == 1 && (role == 1 || database == 1) && (g.pinned > 0 || p.mayPin(g))
+	return (role == 1 || database == 1) && (g.pinned > 0 || p.mayPin(g))
 }
 
 // FitsLimit reports whether a login has a CONNECTION LIMIT that would admit each of its clients directly, and whether that has lately refused a backend.
