@@ -8,6 +8,8 @@ Case: `hang-restarted-node-refuses-its-primary-if-a-copys-node-starts-first`. Fo
 
 **Fix.** An entry keeps its first turn until a node moves there. One that was outlived since then, and is not listed, says nothing.
 
+The first form also hid such an entry from the running node, which then did not note that it had outlived it (`hang-node-refuses-its-primary-after-a-drills-node-has-restarted`).
+
 **Cost.** A copy that has run beside the primary and later replaces it must be listed for the node to know.
 
 **Test.** The case, in test/known/fixed.

@@ -28,6 +28,7 @@ A model testing the first form found these too, which are in test/known/fixed.
 | Case | Fix |
 |---|---|
 | `hang-settled-contest-returns-when-the-host-is-listed-again` | Unlisting ends the doubt for good |
+| `loss-second-successor-overwrites-the-contest-with-the-first` | A further successor is weighed once the first is settled |
 | `loss-older-process-goes-on-writing-to-a-contested-primary` | Older processes are told that they may use no server |
 | `wrong-client-outlives-its-row-when-a-contest-is-settled-for-the-successor` | That move ends all clients |
 

@@ -109,6 +109,9 @@ func (k *keeper) stop(signals int) {
 func (k *keeper) remove(m *member, failure error) {
 	m.link.Close()
 	close(m.gone)
+	k.mu.Lock()
+	m.stake = stake{claims: Claims{}} // an upgrade may be waiting for its share
+	k.mu.Unlock()
 	k.upgrading.Lock()
 	defer k.upgrading.Unlock()
 	k.mu.Lock()

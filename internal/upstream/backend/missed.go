@@ -79,7 +79,9 @@ func (u *Upstream) reconsider(ctx context.Context, a answer, generation uint64) 
 	case generation != u.Generation():
 		return false
 	case !successor, !a.conn.promoted.sure, slices.Contains(u.former, a.conn.place()), a.conn.promotedBefore(run.Preceded):
-	case u.contest.By == "" && a.conn.promoted.earliest.Before(run.Born) && !a.conn.promotedBefore(run.Stopped) && 0 < kept.xid && kept.xid <= run.XID:
+	case u.contest.By != "": // it is weighed once that is settled
+		return false
+	case a.conn.promoted.earliest.Before(run.Born) && !a.conn.promotedBefore(run.Stopped) && 0 < kept.xid && kept.xid <= run.XID:
 		return true
 	case a.conn.promoted.latest.Before(run.Born):
 		u.contest = Contest{u.place(), a.address}

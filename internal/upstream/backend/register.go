@@ -83,13 +83,14 @@ func (e entry) is(a Appointment) bool { return e.Place == a.Place || e.Started =
 
 // followers returns the primaries that were used after a: those promoted since, under whatever address, and those at the other hosts.
 // If a is not known to have been left, they are the used ones of its timeline.
-func (u *Upstream) followers(a Appointment) (later []entry, left bool) {
+// Unless all are wanted, an unlisted one that a has outlived is left out, though nodes have started there again.
+func (u *Upstream) followers(a Appointment, all bool) (later []entry, left bool) {
 	var outlived uint64
 	for _, e := range u.entries(a.System) {
 		switch {
 		case e.is(a):
 			later, left, outlived = nil, true, e.Outlived
-		case e.Turn <= outlived && u.mayBeOutlived(e), e.Since != 0 && e.Since <= outlived && !u.Lists(e.Address):
+		case e.Turn <= outlived && u.mayBeOutlived(e), !all && e.Since != 0 && e.Since <= outlived && !u.Lists(e.Address):
 		case a.lineage().succeeds(e.lineage()) && !e.Back:
 		case e.Address == a.Address:
 			later = nil
@@ -105,7 +106,7 @@ func (u *Upstream) followers(a Appointment) (later []entry, left bool) {
 // outdated reports whether a node that has met no primary since its start had left c's server before that, or used its rival.
 // If all other hosts say that they take no writes, the operator has gone back.
 func (u *Upstream) outdated(c *Conn, answers []answer) bool {
-	later, left := u.followers(c.appointment())
+	later, left := u.followers(c.appointment(), false)
 	return len(later) > 0 && slices.ContainsFunc(answers, func(a answer) bool {
 		return left && !c.sealed && !a.tells() || a.conn != nil && later[len(later)-1].is(a.conn.appointment()) && a.conn.server.started != c.server.started
 	})
@@ -132,7 +133,7 @@ func (u *Upstream) Reassert() {
 	u.mu.Unlock()
 	t := u.target.Load()
 	h, listed := t.hostAt(present.Address)
-	later, left := u.followers(present)
+	later, left := u.followers(present, true)
 	if !listed || !left || !slices.ContainsFunc(later, u.mayBeOutlived) {
 		return
 	}
@@ -160,7 +161,7 @@ func (u *Upstream) note(a Appointment, moved bool) {
 		return
 	}
 	defer u.register.lock()()
-	later, _ := u.followers(a)
+	later, _ := u.followers(a, false)
 	next := entry{Appointment: a, Turn: 1, First: !moved, Back: slices.ContainsFunc(later, func(e entry) bool { return u.Lists(e.Address) })}
 	several, news := len(u.target.Load().hosts) > 1, false // a node with one host waits for the disk only if there is something to lose
 	for _, e := range u.entries(a.System) {

@@ -77,7 +77,7 @@ func (u *Upstream) readSeal(c *Conn) error {
 	u.mu.Lock()
 	s, left, starts := u.presentSeal(), slices.Contains(u.former, c.place()), u.primary == identity{}
 	if u.mu.Unlock(); starts {
-		later, _ := u.followers(c.appointment())
+		later, _ := u.followers(c.appointment(), false)
 		for _, e := range later {
 			s, left = e.Seal, true
 		}
