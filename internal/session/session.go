@@ -93,6 +93,7 @@ type session struct {
 	// Shared with other goroutines.
 	published published
 	learnt    []uint32 // the backends' IDs that it has been told; guarded by m.mu
+	givenUp   atomic.Pointer[givenUp]
 	aborted   atomic.Bool
 	killed    atomic.Bool
 	woken     atomic.Bool

@@ -35,14 +35,15 @@ func (s *session) noteShownPID(summary *classify.Summary) {
 
 // seekPID takes a reply for the client, whose body is nil if it is too long to be held. An expression or stored code may have put the ID there.
 func (s *session) seekPID(typ byte, body []byte) {
-	if l := s.link; l.reach.Kinds.Has(plain.KnowsPID) && !l.shown && slices.ContainsFunc(l.reach.verdicts, tellsPID) && mayHold(typ, body, l.conn.PID) {
+	if l := s.link; l.reach.Kinds.Has(plain.KnowsPID) && !l.shown && slices.ContainsFunc(l.reach.verdicts, s.tellsPID) && mayHold(typ, body, l.conn.PID) {
 		s.learnPID()
 	}
 }
 
 // tellsPID leaves out a monitor's query. Its rows have other backends' IDs too, which nothing follows, and each poll would cost a backend.
-func tellsPID(v *plain.Verdict) bool {
-	return v.Kinds.Has(plain.KnowsPID) && !v.Kinds.Has(plain.ListsPIDs)
+// So would each row with an audit column, so a write counts only as a client's first, which is how a worker registers.
+func (s *session) tellsPID(v *plain.Verdict) bool {
+	return v.Kinds.Has(plain.KnowsPID) && !v.Kinds.Has(plain.ListsPIDs) && (!v.Kinds.Has(plain.Writes) || len(s.learnt) == 0)
 }
 
 // mayHold reports whether a reply may have a number, as text or in binary.
@@ -80,7 +81,18 @@ func (s *session) keepShown() {
 		(kept || s.isRenewable()) && l.broken == nil {
 		s.holds = carry.Shown
 	}
+	if l.shown && s.holds == 0 {
+		s.noteGivenUp()
+	}
 }
+
+// givenUp is the last backend that a client has learnt the ID of and left. The server lists that until it has closed.
+type givenUp struct {
+	pid uint32
+	at  time.Time
+}
+
+func (s *session) noteGivenUp() { s.givenUp.Store(&givenUp{s.link.conn.PID, time.Now()}) }
 
 // isRenewable reports whether the login can open another backend. The client's answer waits for that, so a login that hangs
 // counts as a yes. If it is refused later, backends are no longer plenty.
@@ -108,6 +120,7 @@ func (s *session) yieldShown() error {
 	if s.link.broken != nil {
 		return s.outliveShown(err)
 	}
+	s.noteGivenUp()
 	s.lease.Run()
 	s.lease.Save()
 	s.holds = 0
@@ -149,6 +162,11 @@ func (s *session) wasTerminated() bool {
 func (s *session) shownTo(pid uint32) uint32 {
 	if pid == 0 || cancel.IsClientPID(pid) {
 		return pid
+	}
+	if told := s.m.learner(pid); told != nil {
+		if left := told.givenUp.Load(); left != nil && left.pid == pid && time.Since(left.at) < choreTimeout {
+			return told.pid
+		}
 	}
 	ctx, stop := context.WithTimeout(s.ctx, asideTimeout)
 	defer stop()

@@ -156,8 +156,8 @@ func TestComputedProcessIDNamesNoOtherClient(t *testing.T) {
 			"Q CALL announce()", "Q COPY (TABLE own) TO STDOUT", "Q COPY (TABLE own) TO STDOUT (FORMAT binary)", "Q SELECT tag(), repeat('a', 100000)",
 			"Q SELECT tag()::int", "Q DECLARE c CURSOR FOR TABLE own; FETCH c",
 		} {
+			s.proxied.Dial(t).Do(parseMessages(t, ask)) // so that its definitions are known
 			c := s.proxied.Dial(t)
-			c.Do(parseMessages(t, ask)) // so that its definitions are known
 			c.MustQuery(t, "BEGIN; SELECT 2 AS watched")
 			pid := s.behind.Value(t, "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND query LIKE '%watched' AND state = 'idle in transaction'")
 			c.Do(parseMessages(t, ask))

@@ -1,6 +1,6 @@
 """A worker stores its backend's process ID in a table, and a watchdog later gives that to `pg_cancel_backend`. Another client's insert gets 57014.
 
-An ID from pg_stat_activity does the same once that transaction has ended.
+An ID from pg_stat_activity does the same once that transaction has ended, and so does one that a client's second write returns.
 Control: the worker's insert also returns the ID.
 """
 
