@@ -37,6 +37,7 @@ type spacing struct {
 type seriesKey struct {
 	database string
 	rest     uint64
+	wide     bool // see plan.TimedKey
 }
 
 type series struct {
@@ -63,8 +64,8 @@ type place struct {
 	keeps   time.Duration // its series, after it has left
 	space   time.Duration // that it keeps from the start of the row before, or zero
 
-	lone     bool // no other came within a grain of it
-	held     bool
+	lone     bool          // no other came within a grain of it
+	held     bool          // it has had to wait for its turn
 	parked   time.Duration // for its present attempt
 	sent     time.Duration // last, or zero
 	meetings int
@@ -155,6 +156,14 @@ func (p *place) mayStart() bool {
 	return may
 }
 
+// isWaived reports whether a row need not wait in a wide series, having been held in its own and met nobody yet.
+// Two waits in a row would add up from one reading to the next, and spread to all devices.
+func (p *place) isWaived(earlier []*place) bool {
+	defer p.lock()()
+	p.parked = p.engine.now()
+	return p.key.wide && p.meetings == 0 && slices.ContainsFunc(earlier, func(own *place) bool { return own.held && !own.key.wide })
+}
+
 // setRunning also makes way for the next row. It needs the lock.
 func (p *place) setRunning(running bool) {
 	s, same := p.series, func(other *place) bool { return other == p }
@@ -201,7 +210,7 @@ func (c *Client) takePlaces() {
 		for i := range each.shape.Plan.TimedKeys {
 			if key := &each.shape.Plan.TimedKeys[i]; key.Binds(each.Cells) {
 				r.places = append(r.places, &place{
-					engine: c.engine, bell: &c.waiter.bell, key: seriesKey{r.scope.Value().login.Database, each.SeriesKey(key)},
+					engine: c.engine, bell: &c.waiter.bell, key: seriesKey{r.scope.Value().login.Database, each.SeriesKey(key), key.Wide},
 					grain: key.GrainOf(each.Cells), arrived: r.arrived, rested: c.restedFor(),
 				})
 			}
@@ -219,7 +228,16 @@ func (c *Client) takePlaces() {
 	c.lastPlaces = r.places
 }
 
-func inOneOrder(a, b *place) int { return cmp.Compare(a.key.rest, b.key.rest) }
+// inOneOrder puts wide series last, so that no row heads one while it waits in its own.
+func inOneOrder(a, b *place) int {
+	switch {
+	case a.key.wide == b.key.wide:
+		return cmp.Compare(a.key.rest, b.key.rest)
+	case a.key.wide:
+		return 1
+	}
+	return -1
+}
 
 // joinFine makes one of a unit's places whose grain may be a millisecond, which it then shares only with units for just the same keys.
 // Those are so short that ordinary waits hold rows, and one delay would spread to all series.
@@ -254,8 +272,8 @@ func (c *Client) awaitTurn() bool {
 	if r.places == nil && !r.suspect {
 		c.takePlaces()
 	}
-	for _, p := range r.places {
-		if p.mayStart() {
+	for i, p := range r.places {
+		if p.isWaived(r.places[:i]) || p.mayStart() {
 			continue
 		}
 		if stop := c.waiter.wait(nil, p.mayStart); stop != nil {

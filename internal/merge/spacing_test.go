@@ -148,3 +148,45 @@ func TestPooledReadingsKeepAnUnknownGrain(t *testing.T) {
 		}
 	}
 }
+
+type patientSession struct{ absentSession }
+
+func (patientSession) Gone() bool { return false }
+
+func TestRowThatIsHeldDelaysNoOtherDevice(t *testing.T) {
+	const ms = time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		e := &Engine{began: time.Now(), ctx: t.Context(), spacing: spacing{byKey: map[seriesKey]*series{}}}
+		var clients sync.WaitGroup
+		// The first reading stalls, so its device's next is held until 3 s.
+		for _, reading := range []struct {
+			device            uint64
+			comes, may, wants time.Duration
+		}{{1, 100 * ms, 2000 * ms, 2000 * ms}, {1, 1200 * ms, 2100 * ms, 3000 * ms}, {2, 2500 * ms, 2500 * ms, 2500 * ms}} {
+			time.Sleep(reading.comes - e.now())
+			c := e.NewClient(patientSession{})
+			c.waiter.begin(e.now(), time.Minute)
+			for _, key := range []seriesKey{{wide: true}, {rest: reading.device}} {
+				c.row.places = append(c.row.places, &place{engine: e, bell: &c.waiter.bell, key: key, arrived: e.now()})
+				c.row.places[len(c.row.places)-1].join()
+			}
+			slices.SortFunc(c.row.places, inOneOrder)
+			if reading.device == 2 {
+				c.row.places[1].grain, c.row.places[1].space = time.Millisecond, time.Millisecond // as among many devices
+			}
+			clients.Go(func() {
+				time.Sleep(reading.may - e.now())
+				if !c.awaitTurn() || e.now() != reading.wants {
+					t.Errorf("%+v starts at %v", reading, e.now())
+				}
+				for _, p := range c.row.places {
+					p.noteSent()
+					p.endAttempt(true, false)
+					p.leave()
+				}
+			})
+		}
+		clients.Wait()
+		time.Sleep(time.Second)
+	})
+}

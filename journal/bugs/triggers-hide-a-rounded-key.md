@@ -22,6 +22,9 @@ The same guess held rows back under a key with no time at all, if a trigger made
 
 A model testing this fix found two forms that it had stopped spacing: `coalesce(device, id)` counted as an ID, and a variable's alias as timeless. A value that chooses among its parts, or plainly cuts them, is now no ID, and aliases are followed.
 
+It also found that one short lock then delayed all devices for many seconds: `hang-short-lock-delays-all-devices-under-a-computed-key-for-many-seconds`. A row headed the wider series while it waited in its own.
+It now waits in its own first, and if it was held there, in the wider one only after a duplicate. The median wait fell from 235 ms to 3 in six rounds. `TestRowThatIsHeldDelaysNoOtherDevice` covers that.
+
 **Left.** An ID that a function or a default cuts short still counts as one. With a shorter or unknown grain, units in each row's series [stalled with no fault](rounded-keys-were-found-by-a-list.md). Nothing new was built for those.
 
 **Tests.** The cases; `TestTriggersAndSpellingsHideNoRoundedKey`, each of whose forms lost a row without its fix; `TestRowsWhoseTriggerMakesATimelessKeyAreNotHeldApart`.

@@ -21,6 +21,7 @@ type TimedKey struct {
 	Salt  uint32        // tells it from other keys
 	Grain time.Duration // to which the time is rounded, or zero if only the server knows
 	Rest  []int         // rows meet only if they agree in these slots
+	Wide  bool          // the same key is listed with a longer Rest too
 
 	voids []int // a row with a NULL in one of these slots meets no other
 	units []int // if there are any, the time is only cut to the units that these slots name
@@ -79,7 +80,7 @@ func (b *builder) buildTimedKeys() {
 		// Rows may meet although they differ in a slot that the key computes with. The wider series alone would not do,
 		// since other rows that come close behind each other break it.
 		if sure := b.sureSlots(key); slices.ContainsFunc(timed.Rest, func(slot int) bool { return !slices.Contains(sure, slot) && !slices.Contains(timed.units, slot) }) {
-			timed.Rest = sure
+			timed.Salt, timed.Rest, timed.Wide = ^timed.Salt, sure, true
 			b.plan.TimedKeys = append(b.plan.TimedKeys, timed)
 		}
 	}
