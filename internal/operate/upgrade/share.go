@@ -84,7 +84,12 @@ func (k *keeper) admit(ctx context.Context, m *member, claims Claims) (admission
 func (k *keeper) share(m *member, claims Claims) Shares {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if len(k.members) == 1 || !slices.Contains(k.members, m) {
+	select {
+	case <-m.gone: // this claim was on its way
+		return nil
+	default:
+	}
+	if len(k.members) == 1 {
 		m.stake = stake{}
 		return nil
 	}
