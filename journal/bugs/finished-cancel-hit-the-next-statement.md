@@ -1,6 +1,6 @@
 # A finished cancel failed the next statement
 
-Found by a model testing clients, whose script cancelled `SELECT 1` for up to a minute.
+Found by a model testing clients, whose script (`wrong-finished-cancel-now-and-then-fails-the-next-statement`) cancelled `SELECT 1` for up to a minute.
 
 **How it showed.** A client had its answer, and its cancel's connection had closed. Now and then its next statement got 57014.
 
