@@ -4,7 +4,7 @@
 
 **How it showed:** Under `max-role-backends = 8`, blocked rows took seven places and their lock's holder the eighth. An insert into another table waited.
 
-Another model found the same with a listener in the holder's place (`hang-blocked-rows-and-a-listener-fill-a-roles-limit`, which the unit test stands for).
+Another model found the same with a listener in the holder's place (`hang-blocked-rows-and-a-listener-fill-a-roles-limit-and-stop-all-its-tables`, which the unit test stands for).
 
 **Cause:** Waiters leave one place beside the pins, and open transactions are not counted.
 
