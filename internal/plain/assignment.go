@@ -121,6 +121,10 @@ func (k *Work) completeAssignments() {
 				}
 			}
 		}
+		helps := func(name string) bool { return k.callees[name] != nil }
+		if slices.ContainsFunc(a.Calls, helps) && slices.ContainsFunc(a.From, func(name string) bool { return name != a.To }) {
+			a.Partly = true // a helper may choose by what it is given
+		}
 		for next := 0; next < len(a.Calls); next++ { //nolint:intrange // the list grows
 			include(&a.Calls, k.callees[a.Calls[next]]...)
 		}

@@ -20,7 +20,7 @@ The same guess held rows back under a key with no time at all, if a trigger made
 
 **Cost.** More tables are one series: those whose trigger makes a key of the running clock and of `random()` alone, or of an ID in a variable, and those with a rounded time beside a computed part. After a stall, their rows that came over a millisecond apart get a commit each.
 
-A model testing this fix found two forms that it had stopped spacing: `coalesce(device, id)` counted as an ID, and a variable's alias as timeless. A value that chooses among its parts, or plainly cuts them, is now no ID, and aliases are followed.
+A model testing this fix found two forms that it had stopped spacing: `coalesce(device, id)` counted as an ID, and a variable's alias as timeless. A value that chooses among its parts, or plainly cuts them, is now no ID, and aliases are followed. Nor is one from a helper that is given another column, or a client's own expression with a parameter.
 
 It also found that one short lock then delayed all devices for many seconds: `hang-short-lock-delays-all-devices-under-a-computed-key-for-many-seconds`. A row headed the wider series while it waited in its own.
 It now waits in its own first, and if it was held there, in the wider one only after a duplicate. The median wait fell from 235 ms to 3 in six rounds. `TestRowThatIsHeldDelaysNoOtherDevice` covers that.

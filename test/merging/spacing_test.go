@@ -79,6 +79,8 @@ func TestTriggersAndSpellingsHideNoRoundedKey(t *testing.T) {
 		"to_an_alias":    {code, "w := " + stamp + "; NEW.code := v", others},
 		"id_as_fallback": {"id serial, " + code, "NEW.code := coalesce(NEW.k, NEW.id) || " + stamp, same},
 		"part_of_an_id":  {"id serial, " + code, "NEW.code := NEW.id / 1000 || " + stamp, same},
+		"helper_chooses": {seconds + "UNIQUE (name, at)", "NEW.name := or_uuid(NEW.k)", same},
+		"value_chooses":  {seconds + "UNIQUE (name, at)", "", "(name) VALUES (coalesce('a', gen_random_uuid()::text))"},
 		"a_helper":       {code, "NEW.code := label()", others},
 		"another_column": {code, "NEW.name := " + stamp + "; NEW.code := NEW.name", same},
 		"one_digit":      {code, "NEW.code := " + stamp + " || floor(random())", same},
@@ -94,7 +96,7 @@ func TestTriggersAndSpellingsHideNoRoundedKey(t *testing.T) {
 		"units_overlap":  {seconds + "UNIQUE (k, at)", "", "(k) VALUES (1), (2)|(k) VALUES (2), (3)"},
 		"unit_and_row":   {seconds + "UNIQUE (k, at)", "", "(k) VALUES (1), (2)|(k) VALUES (2)"},
 	}
-	schema := []string{"CREATE FUNCTION label() RETURNS text RETURN " + stamp}
+	schema := []string{"CREATE FUNCTION label() RETURNS text RETURN " + stamp, "CREATE FUNCTION or_uuid(k int) RETURNS text RETURN coalesce(k::text, gen_random_uuid()::text)"}
 	for name, f := range forms {
 		if schema = append(schema, fmt.Sprintf("CREATE TABLE %s (k int, name text, %s)", name, f.columns)); f.body != "" {
 			schema = append(schema, fmt.Sprintf(`CREATE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS $$DECLARE v text; w ALIAS FOR v; BEGIN %s; RETURN NEW; END$$;

@@ -190,9 +190,9 @@ func (b *builder) isID(c *column) bool {
 	return b.startsAsID(c)
 }
 
-// startsAsID is isID before any trigger.
+// startsAsID is isID before any trigger. A value with parameters may choose one of those.
 func (b *builder) startsAsID(c *column) bool {
-	return len(c.draws) > 0 || !b.temporal(c.base.Type) && makesID(func(names ...string) bool { return b.leadsTo(names, c.asked) })
+	return len(c.draws) > 0 || len(c.slots) == 0 && !b.temporal(c.base.Type) && makesID(func(names ...string) bool { return b.leadsTo(names, c.asked) })
 }
 
 // getsID reports whether triggers assign IDs to a column, and nothing else.
