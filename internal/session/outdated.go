@@ -154,7 +154,10 @@ func (s *session) askOutdated(ask catalog.Ask, relations []uint32, horizon strin
 func (s *session) movedSchemas(a, b prepared.Lookup) []string {
 	searched := func(in prepared.Lookup) []string {
 		user := backend.RoleName(cmp.Or(in.Role, in.User, s.client.Login.User))
-		names := slices.Concat(plain.SchemasIn(cmp.Or(in.Path, s.link.defaultPath)), strings.Split(in.Local, ","), []string{user})
+		names := append(strings.Split(in.Local, ","), user)
+		if !in.Replaced {
+			names = append(names, plain.SchemasIn(cmp.Or(in.Path, s.link.defaultPath))...)
+		}
 		return slices.DeleteFunc(names, func(name string) bool { return name == "" || name == plain.Unknown })
 	}
 	was, is := searched(a), searched(b)

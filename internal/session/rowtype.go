@@ -26,7 +26,9 @@ func (s *session) lookup() (in prepared.Lookup) {
 	in.Role, _ = s.settings.Get(roleSetting)
 	in.User, _ = s.settings.Get(userSetting)
 	if in.Temporary = s.hadTemporary; s.link != nil {
-		in.Local = strings.Join(s.link.reach.Schemas, ",")
+		r := &s.link.reach
+		in.Local = strings.Join(r.Schemas, ",")
+		in.Replaced = r.Kinds.Has(plain.AnySetting) && !r.unproved || slices.Contains(r.Settings, searchPath) || slices.Contains(r.Locals, searchPath)
 	}
 	return in
 }

@@ -55,6 +55,7 @@ type Reading struct {
 type Lookup struct {
 	Path, Role, User string
 	Local            string // the schemas that its transaction has added
+	Replaced         bool   // and it may have taken the others off the path
 	Temporary        bool   // it has such a schema
 }
 
