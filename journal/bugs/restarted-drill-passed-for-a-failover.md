@@ -12,7 +12,7 @@ A client's login that cannot read the date leaves the whole choice to the proxy'
 **Cost.** A login at each other host every 30 s.
 
 **Still open** without that role: `loss-node-without-pg-monitor-moves-to-a-drill-that-has-restarted`. Keeping the first date across the drill's restarts was tried and undone: a rebuilt standby gets the same timeline again,
-so a true failover was refused (`hang-real-failover-gets-the-date-of-an-earlier-drill`), and an upgrade forgot the date. Nothing else that such a role may read tells two promotions apart.
+so a true failover was refused (`hang-real-failover-gets-the-date-of-an-earlier-drill`), and an upgrade forgot the date (`loss-upgrade-moves-a-node-to-a-drill-that-it-had-refused`, which now fails at its reboot just as the open case does). Nothing else that such a role may read tells two promotions apart.
 
 A model testing the first form found two more, which are in test/known/fixed. The refused query ended the login (`hang-failover-is-never-followed-under-exit-on-error`), so that setting is now lifted for it.
 And a client's search skipped the successor that it could not date (`loss-clients-dial-takes-the-old-primary-beside-its-answering-successor`).
