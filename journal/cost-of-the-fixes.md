@@ -46,4 +46,18 @@ The same comparison, with 1353d102. Later mends were not timed. Every audit was 
 | TPC-B | 6.2, 6.4, 6.7 | 6.2, 6.6, 5.9 | -3% |
 | PL/pgSQL call | 11.6, 11.9, 13.5 | 11.3, 11.3, 11.5 | -5% |
 
+## After the fixes of reloads, listeners and signals
+
+The same comparison, with 1a71d02e, which has one more statement in each flush. Later mends were not timed. Every audit was clean, and 98.8% merged in each.
+
+| Load, in thousands a second | 0.3.0 | With the fixes | Medians |
+|---|---|---|---|
+| Main job, saturated | 195, 232, 210 | 198, 206, 189 | -6% |
+| Its p99, in ms | 34, 28, 32 | 40, 38, 40 | +24% |
+| Workers, seed 615 | 9.4, 9.4, 9.3 | 8.8, 8.6, 8.3 | -8% |
+| Prepared select | 49, 45, 50 | 30, 31, 33 | -36% |
+| Simple select | 41, 44, 48 | 42, 40, 45 | -5% |
+| TPC-B | 6.3, 6.5, 6.4 | 6.2, 6.3, 6.5 | -2% |
+| PL/pgSQL call | 13.1, 12.0, 13.0 | 11.8, 11.5, 12.1 | -9% |
+
 The costs in availability are in the [changelog](../CHANGELOG.md#costs), and in each bug's file.
