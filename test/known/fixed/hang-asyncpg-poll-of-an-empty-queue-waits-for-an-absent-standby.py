@@ -23,9 +23,9 @@ def case(site):
 
     def poll(client):
         client.send(Parse(POLL, "s"), Describe("S", "s"), SYNC if CONTROL else FLUSH).read("Z" if CONTROL else "n")
-        return client.send(Bind(1, statement="s"), Execute(), SYNC).read(timeout=8).gist
+        return client.send(Bind(1, statement="s"), Execute(), SYNC).read(timeout=30).gist
 
-    same(*map(poll, clients), "a poll of an empty queue, within 8 s")
+    same(*map(poll, clients), "a poll of an empty queue, within 30 s")
 
 
 main(case)

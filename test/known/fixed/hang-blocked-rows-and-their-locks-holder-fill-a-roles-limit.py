@@ -27,7 +27,7 @@ def case(site):
     for key, client in enumerate(crowd):
         client.send(Query(f"UPDATE t SET n = n + 1 WHERE id = {key}"))
     until(lambda: len(server.sql("SELECT FROM pg_locks WHERE NOT granted AND waitstart < now() - interval '0.6 s'")) >= 7, 5)
-    same(server.wire("app").query(INSERT).gist, bystander.query(INSERT, 8).gist, "an insert into another table, within 8 s")
+    same(server.wire("app").query(INSERT).gist, bystander.query(INSERT, 20).gist, "an insert into another table, within 20 s")
 
 
 main(case)

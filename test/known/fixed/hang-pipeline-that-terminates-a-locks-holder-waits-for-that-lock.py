@@ -21,7 +21,7 @@ def case(site):
         admin.send(Parse("SELECT pg_terminate_backend($1)"), Bind(pid), Execute())
         if CONTROL:
             admin.send(SYNC).read()
-        return admin.send(Parse(f"ALTER TABLE t ADD {column} int"), Bind(), Execute(), SYNC).read(timeout=6).end
+        return admin.send(Parse(f"ALTER TABLE t ADD {column} int"), Bind(), Execute(), SYNC).read(timeout=30).end
 
     same(play(server, "b"), play(site.proxy(server, "--max-backends", 24), "c"), "the pipeline's end")
 

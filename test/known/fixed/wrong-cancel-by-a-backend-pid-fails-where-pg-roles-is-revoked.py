@@ -21,7 +21,7 @@ def case(site):
         worker.must("BEGIN")
         pid = worker.must("SELECT pg_backend_pid()")[0][0]
         worker.must("COMMIT")
-        worker.send(Query("SELECT pg_sleep(3)"))
+        worker.send(Query("SELECT pg_sleep(20)"))
         until(lambda: server.sql("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"))
         return watchdog.query(f"SELECT pg_cancel_backend({pid})").code, worker.read().code
 

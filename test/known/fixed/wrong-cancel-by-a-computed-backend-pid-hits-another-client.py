@@ -6,7 +6,7 @@ Control: the call is a plain item of the select list.
 
 from rig import CONTROL, Query, main, same, until
 
-SLOW = "INSERT INTO t SELECT 1 FROM pg_sleep(2)"
+SLOW = "INSERT INTO t SELECT 1 FROM pg_sleep(8)"
 
 
 def case(site):
