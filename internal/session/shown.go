@@ -114,8 +114,10 @@ func (s *session) yieldShown() error {
 	}
 	err := s.hearBackend()
 	if err == nil { // a signal may be on its way, and the scrub would pass over that
+		s.link.conn.SetDeadline(time.Now().Add(choreTimeout)) // a silent server costs only the backend
 		s.link.sync(op{hidden: true, asked: true})
 		_, err = s.takeAnswer()
+		s.link.conn.SetDeadline(time.Time{})
 	}
 	if s.link.broken != nil {
 		return s.outliveShown(err)
