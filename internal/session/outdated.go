@@ -155,7 +155,9 @@ func (s *session) movedSchemas(a, b prepared.Lookup) []string {
 	searched := func(in prepared.Lookup) []string {
 		user := backend.RoleName(cmp.Or(in.Role, in.User, s.client.Login.User))
 		names := append(strings.Split(in.Local, ","), user)
-		if !in.Replaced {
+		if in.Reset {
+			names = append(names, plain.SchemasIn(s.link.defaultPath)...)
+		} else if !in.Replaced {
 			names = append(names, plain.SchemasIn(cmp.Or(in.Path, s.link.defaultPath))...)
 		}
 		return slices.DeleteFunc(names, func(name string) bool { return name == "" || name == plain.Unknown })

@@ -28,7 +28,8 @@ func (s *session) lookup() (in prepared.Lookup) {
 	if in.Temporary = s.hadTemporary; s.link != nil {
 		r := &s.link.reach
 		in.Local = strings.Join(r.Schemas, ",")
-		in.Replaced = r.Kinds.Has(plain.AnySetting) && !r.unproved || slices.Contains(r.Settings, searchPath) || slices.Contains(r.Locals, searchPath)
+		in.Reset = slices.ContainsFunc(r.Defaults, func(d plain.Default) bool { return d.Name == "" || d.Name == searchPath })
+		in.Replaced = slices.Contains(r.Settings, searchPath) || slices.Contains(r.Locals, searchPath)
 	}
 	return in
 }

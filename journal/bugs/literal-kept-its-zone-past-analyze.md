@@ -14,7 +14,8 @@ In doubt it is read anew, which [the server may do at any use](prepared-statemen
 A first version always looked on a second backend. On a node with few backends its script took up to 27 s. Now a request's first statement looks on its own idle backend if no other is free.
 
 A model testing the fix found that it missed a schema which the open transaction had taken off the path, and then kept a newer reading than before (`wrong-prepared-literal-misses-a-path-set-in-its-transaction`).
-Such a transaction's path is now taken to have only the schemas that it has named.
+Such a transaction's path is now taken to have only the schemas that it has named. That at first left out the default ones after a reset, and so read a literal anew for nothing.
+An older script and another model both showed it (`wrong-reset-of-an-unchanged-path-reads-a-literal-anew`).
 
 **Cost.** That look for each such use, and one ahead of a change of those settings while the client has such a statement. A merged use reads the clock.
 

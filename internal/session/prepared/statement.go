@@ -56,6 +56,7 @@ type Lookup struct {
 	Path, Role, User string
 	Local            string // the schemas that its transaction has added
 	Replaced         bool   // and it may have taken the others off the path
+	Reset            bool   // or put the default ones in their place
 	Temporary        bool   // it has such a schema
 }
 

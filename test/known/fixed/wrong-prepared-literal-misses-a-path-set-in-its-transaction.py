@@ -9,7 +9,7 @@ WAYS = ("SET search_path = public", "SET LOCAL search_path = public", "RESET sea
 
 
 def case(site):
-    server = site.postgres(timezone="UTC")
+    server = site.postgres(timezone="UTC", autovacuum="off")
     server.sql("CREATE SCHEMA tenant")
 
     def run(endpoint, way):
