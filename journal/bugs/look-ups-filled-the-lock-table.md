@@ -10,4 +10,4 @@ Found by a model testing merged statements.
 
 **Cost.** Such statements get smaller batches.
 
-**Test.** `TestFlushCountsTheLocksOfOtherTables`. The tester's script was then right on 15 and 18. It takes half a minute, and is not kept.
+**Test.** `TestFlushCountsTheLocksOfOtherTables`. The tester's script, `wrong-look-ups-in-many-partitions-fill-the-servers-lock-table`, was then right on 15 and 18. It takes half a minute, and is not kept.

@@ -30,3 +30,5 @@ It now waits in its own first, and if it was held there, in the wider one only a
 **Tests.** The cases; `TestTriggersAndSpellingsHideNoRoundedKey`, each of whose forms lost a row without its fix; `TestRowsWhoseTriggerMakesATimelessKeyAreNotHeldApart`.
 
 The cases of this kind slept between two sends, so a busy node or server could still read both in one grain. They now wait until each write has been read, or directly answered, and sleep then.
+
+The two Go tests stand for four testers' scripts that depend on timing: `hang-slug-trigger-with-updated-at-keeps-a-tenant-a-whole-pause-behind`, `loss-trigger-key-that-only-falls-back-on-the-id-is-not-spaced`, `loss-trigger-key-made-through-an-alias-is-not-spaced` and `loss-key-whose-helper-only-may-return-a-uuid-is-not-spaced`. Each was then right on 18.
