@@ -75,6 +75,7 @@ type transaction struct {
 	failed   bool // a statement has failed
 	ended    bool // a transaction has ended, and the lease went on
 	mixed    bool // a Query has come inside a pipeline
+	unwound  bool // a change of its path may have been taken back
 	adjusted bool // a statement may have changed how literals are read
 }
 

@@ -76,10 +76,14 @@ func (s *session) redate(st *prepared.Statement, ask catalog.Ask) {
 	st.Reading, st.Kept = now, 0
 }
 
+func (s *session) use() prepared.Use {
+	return prepared.Use{At: plain.Now(), Lookup: s.lookup(), Unsure: s.link != nil && s.link.unwound}
+}
+
 // noteUse follows a use under the settings of the statement's Parse.
 func (s *session) noteUse(st *prepared.Statement) {
 	if !st.Classified || st.Summary.Strings {
-		st.Used = prepared.Use{At: plain.Now(), Lookup: s.lookup()}
+		st.Used = s.use()
 	}
 }
 
@@ -94,12 +98,15 @@ func (s *session) isRedefined(st *prepared.Statement) bool {
 
 // isOutdated looks for what ends a plan and changes no proof.
 func (s *session) isOutdated(st *prepared.Statement, ask catalog.Ask) bool {
-	last, now := st.Used, prepared.Use{At: plain.Now(), Lookup: s.lookup()}
+	last, now := st.Used, s.use()
 	hasCopy := s.statements.Copy(st) >= prepared.Unchecked || s.link.unnamed == st // which sees to that itself
 	if hasCopy || last.At > s.leasedAt && last.Lookup == now.Lookup || s.tx == wire.TxFailed || !s.hasTimeLiteral(st) {
 		return false
 	}
-	moved := s.movedSchemas(last.Lookup, now.Lookup)
+	var moved []string
+	if !last.Unsure && !now.Unsure {
+		moved = s.movedSchemas(last.Lookup, now.Lookup)
+	}
 	ended := last.Lookup.Temporary != now.Lookup.Temporary || s.calls.discarded > last.At
 	row := s.askOutdated(ask, s.resolve(st, nil).Relations(), cmp.Or(last.Horizon, noHorizon), moved)
 	if row == nil {

@@ -43,6 +43,9 @@ func (s *session) deriveParsing() {
 func (s *session) noteAdjusts(summary *classify.Summary, v *plain.Verdict) {
 	l := s.link
 	l.resets = l.resets || len(v.Defaults) > 0 || setsName(&v.State)
+	if r := &l.reach; len(r.Schemas)+len(r.Defaults) > 0 && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
+		l.unwound = true
+	}
 	if adjusts(v) {
 		s.noteHorizon(s.askIfFree)
 		l.noteAdjusted()
@@ -89,7 +92,7 @@ func (s *session) takeParsing(row []byte) {
 }
 
 func (s *session) reading() prepared.Reading {
-	now := prepared.Use{At: plain.Now(), Lookup: s.lookup()}
+	now := s.use()
 	return prepared.Reading{Parsing: s.parsing, At: now.At, Changes: s.catalog.Changes(), Lookup: now.Lookup, Used: now}
 }
 

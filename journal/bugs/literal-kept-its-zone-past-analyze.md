@@ -17,9 +17,11 @@ A model testing the fix found that it missed a schema which the open transaction
 Such a transaction's path is now taken to have only the schemas that it has named. That at first left out the default ones after a reset, and so read a literal anew for nothing.
 An older script and another model both showed it (`wrong-reset-of-an-unchanged-path-reads-a-literal-anew`).
 
+So did a path that was rolled back (`wrong-rolled-back-path-reads-a-literal-anew`). Behind the end of a savepoint or transaction in the same lease, paths are no longer compared.
+
 **Cost.** That look for each such use, and one ahead of a change of those settings while the client has such a statement. A merged use reads the clock.
 
 **Left.** A later statement of a transaction looks only if a backend is free at once, and otherwise at its next use. A `GRANT` or the like between the last use and the change of settings is missed,
-as are a dropped index or schema and a path that is only reordered.
+as are a dropped index or schema and a path that is only reordered, or is set in a lease that has such an end.
 
 **Test.** `TestLiteralIsReadAnewOnceItsPlanHasEnded`.

@@ -15,6 +15,7 @@ var OutdatedSQL string
 type Use struct {
 	At     plain.Moment
 	Lookup Lookup
+	Unsure bool // that may have schemas which a rollback has taken off the path
 
 	// These are empty until the server has been asked.
 	Horizon    string // the next transaction
