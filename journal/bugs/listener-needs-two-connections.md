@@ -18,3 +18,6 @@ That is open (`hang-transactions-of-a-crowd-that-listen-fill-a-roles-limit`). Le
 A model that read the fix found that it first pinned too many: superusers, to whom no limit applies, and each of several clients that had shared two backends (`loss-superusers-listeners-are-pinned-by-a-limit-that-does-not-apply`, `wrong-listeners-past-a-small-connection-limit-are-refused`). Both are mended. Pinning under a limit of one for each node was undone too, since a later listener of that node then had no place (`hang-second-listener-under-a-limit-of-two-can-run-no-statement`); the manual asks for three for each node. Asking that it be the login's only client was undone, since a killed predecessor may still count (`hang-restarted-listener-under-a-limit-of-one-can-run-no-statement`). Past the cap on pins it uses the shared backend, whose refusal ends no session.
 
 **Tests:** Those cases, and `hang-listener-under-a-limit-of-one-differs`, which is seeded.
+
+**Also open,** both found by that model and seen too late for an attempt. `hang-listener-pinned-for-a-full-limit-shuts-out-the-next` comes from the second fix: a limit that was full for a moment pins a listener, and the next one's shared backend takes the last place.
+That fix stays, since the old bug ended sessions that had committed. `hang-listeners-on-two-nodes-fill-a-limit-of-two` is older. Left to try for both: a lone `LISTEN` that would take a limit's last place pins too.
