@@ -82,7 +82,7 @@ func (l *Lease) end(reuse bool) {
 		return
 	}
 	reuse = reuse && !s.pinned && s.queue.class != Listen && s.conn.Recycle()
-	l.slot, s.resting, s.cold = nil, false, false
+	l.slot, s.resting, s.cold = nil, s.resting && !reuse, false // one that is closed at rest will run nothing
 	if p.crowd.advance(now); s.busy {
 		p.crowd.observe(now, now.Sub(s.since))
 		s.queue.times.note(now.Sub(s.since))
