@@ -38,11 +38,16 @@ Models that had not written the code tested 0.3.0, and then each group of fixes.
 - Nothing bounds the locks of many plain tables in one shared flush. A script with 600 tables of 14 indexes did not fill a small lock table, since its flushes stayed small.
 - DDL during a backlog of rounded times gave 53000 twice.
 - A count of 0 may skip its barrier under `DISABLE MERGING`. Flushes that have `remote_apply` by a default can fill a role's limit. A transaction can wait for a pin that its own waiters hold.
-- Under a grain that is a millisecond or unknown, rounded keys can still meet in units whose keys only overlap. That [has no case](bugs/triggers-hide-a-rounded-key.md).
 - DDL that gives a table code closes a flush's backend, which can end a client with an old password. A backend that holds a locked sequence's rows skips the test for its end.
 - An added column that is named like an `ORDER BY` alias gives 42702.
 - `explain` says "Merged" for a literal `'now'`, and under `session_replication_role = replica`. A password login in a `PAUSE` seems to open a backend. After an `UPGRADE`, five old pins of 16 backends left room for one.
 - Campaigns gave three 53000 across two pauses, and five 57P01 around `FINISH UPGRADE` and an eviction. None was traced.
 - A strict campaign on 18 (f0baf1f9; 99 faults, 310,000 confirmed rows) lost and doubled nothing. Besides known issues, it had a pipeline's 08006 and a read's 08007 that were not traced.
-- By reading: a lone call of a user's own `pg_terminate_backend`, ahead of `pg_catalog` on the path, is taken for the server's. A backend that is kept for its process ID may be given up only after another client has waited for a second.
+- By reading: a backend that is kept for its process ID may be given up only after another client has waited for a second.
+- In 72 drains under a flood of logins, 11 connects got a bare close, mostly when the drain came during an upgrade. Not traced.
+- A prepared `SELECT * FROM f()` can still get 0A000 after an added column, behind an equivalent `SET search_path`, a dropped column or swapped names.
+- Remaking the proxy's role can cost one login a 57P03. A listed host that refuses the proxy's password gets a failed login every 2 s, and the node logs nothing.
+- A function that writes many partitions counts as one lock, and partitioned parents of foreign keys as none. Several writes in one query got their 57014 at about twice the timeout.
+- By reading: a rebuilt host that repeats its address and timeline may hide a promotion, and a skewed clock of the storage may date a failover as a drill.
+- With three runs of `TestWrongPasswordsAndUnknownNamesHoldUpNoOne` on one core, wrong passwords waited out `backend-wait` and got 53300, in one run of nine, before and after the newest fixes alike.
 - Not tried: Npgsql, Flyway, Liquibase, LDAP, TimescaleDB and Citus.

@@ -135,3 +135,14 @@ A model that had written none of them read each, up to f0baf1f9.
 | No row tests a key that is cut to hours. A merged insert with a Flush behind its Bind is in no test of durability | Gaps | The first has its row again, for a default; an index's text is no longer read. The second has `TestMergedInsertWithAFlushCommitsDurably` |
 | A lone `pg_backend_pid()` need not equal the login's ID | Weaker, as on 0.3.0 | In the known issues |
 | Stages that need ICU are skipped on an older server without it; other set-ups follow the new budget | As strict | |
+
+## A reading of the changes after 7ed2f7ec
+
+A model that had written none of them read each, up to 6c4bbc2d. No test was deleted, and none demands a weaker answer.
+
+| Change | Verdict |
+|---|---|
+| The campaign's judge lets a kill explain an attempt that had its own error | As strict: the audit now takes that attempt as failed. A second model agreed |
+| Six cases wait longer for what a bug withholds for good: 15 to 60 s for 3 to 8 | Longer waits. Each still shows its bug on a build from before its fix. Four passed once with their old limits too, and two follow this reader's advice |
+| Paced cases wait until the node has read each write | As strict. `loss-trigger-that-draws-an-id` guards little under load, as before |
+| The failback by unlisting may end in a refusal; a listener's bound is the disk's | The demand follows the fix, and the old build still fails |
