@@ -53,21 +53,23 @@ type durability struct {
 }
 
 // nothingCommits reports whether no message so far may have committed something that is yet to be secured.
-func (l *link) nothingCommits() bool { return l.commit != commitsEarly && l.committed|l.split == 0 }
+func (l *link) nothingCommits() bool {
+	return l.work.flight.commit != commitsEarly && l.work.durable.committed|l.work.durable.split == 0
+}
 
 // noteAdmitted takes a statement that has been accounted for, and is about to be sent. It is nil for a FunctionCall.
 func (s *session) noteAdmitted(st *prepared.Statement) error {
 	l := s.link
-	autocommit := s.tx == wire.TxIdle && !l.block.opens() && (st == nil || !st.Summary.Opens)
-	l.temporary, l.mergeable = s.holds&carry.Temporary != 0, l.mergeable || autocommit && s.holds == 0 && s.couldMerge(st)
+	autocommit := s.tx == wire.TxIdle && !l.work.flight.block.opens() && (st == nil || !st.Summary.Opens)
+	l.work.durable.temporary, l.work.durable.mergeable = s.holds&carry.Temporary != 0, l.work.durable.mergeable || autocommit && s.holds == 0 && s.couldMerge(st)
 	commits := autocommit || st != nil && st.Summary.Has(classify.Commit)
-	switch l.onlyRead = false; {
+	switch l.work.durable.onlyRead = false; {
 	case !l.nothingCommits():
-	case commits && !l.executed && barrier.MarksMatter(l.conn) && (!l.proved(true) || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.conn)): // a check may fail
-		l.ticket = s.m.barrier.FreshTicketFor(s.waitContext(), l.conn)
+	case commits && !l.work.flight.executed && barrier.MarksMatter(l.conn) && (!l.proved(true) || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.conn)): // a check may fail
+		l.work.durable.ticket = s.m.barrier.FreshTicketFor(s.waitContext(), l.conn)
 		return s.hearBackend()
 	default:
-		l.ticket = barrier.TicketFor(l.conn)
+		l.work.durable.ticket = barrier.TicketFor(l.conn)
 	}
 	return nil
 }
@@ -81,11 +83,11 @@ func (s *session) couldMerge(st *prepared.Statement) bool {
 		return false
 	}
 	l := s.link
-	if !s.asciiSafe || !barrier.MarksMatter(l.conn) { // its text cannot be read, or a barrier waits for no standby
+	if !s.env.asciiSafe || !barrier.MarksMatter(l.conn) { // its text cannot be read, or a barrier waits for no standby
 		return true
 	}
 	away := s.m.barrier.StandbyAway(l.conn)
-	l.caughtUp = l.caughtUp || away // a cancel may find the backend idle
+	l.work.flight.caughtUp = l.work.flight.caughtUp || away // a cancel may find the backend idle
 	return s.merger.CouldMerge(st.SQL, st.Params(), st == &s.query, away)
 }
 
@@ -163,12 +165,12 @@ func (d *durability) noteResult(o *op, tag []byte) {
 
 // noteError takes a client's message that has failed.
 func (l *link) noteError(o *op) {
-	calls := l.commit == commitsEarly
+	calls := l.work.flight.commit == commitsEarly
 	if o.typ == wire.MsgQuery {
 		calls = o.stmt != nil && !o.stmt.Summary.Plannable
 	}
-	if o.splits && calls && l.reach.Kinds.Has(plain.RunsCode) {
-		l.split |= l.shaken | touched // it may have failed behind a COMMIT
+	if o.splits && calls && l.work.reach.Kinds.Has(plain.RunsCode) {
+		l.work.durable.split |= l.work.durable.shaken | touched // it may have failed behind a COMMIT
 	}
 }
 
@@ -192,7 +194,7 @@ func (d *durability) noteReady(tx byte) {
 func (l *link) inDoubt() bool { return l.needsBarrier(false) }
 
 func (l *link) needsBarrier(checked bool) bool {
-	return l.interrupted || l.committed != 0 && (!l.proved(checked) || l.maySkip(l.committed))
+	return l.work.durable.interrupted || l.work.durable.committed != 0 && (!l.proved(checked) || l.maySkip(l.work.durable.committed))
 }
 
 // secure returns once all that the replies so far have committed is durable. checked says that the check behind those
@@ -201,27 +203,27 @@ func (s *session) secure(checked bool) error {
 	l := s.link
 	if l.needsBarrier(checked) {
 		if err := s.awaitBarrier(checked); err != nil {
-			l.interrupted = true // so that the loss is uncertain
+			l.work.durable.interrupted = true // so that the loss is uncertain
 			return l.lose(err)
 		}
 	}
-	l.committed, l.interrupted = 0, false
+	l.work.durable.committed, l.work.durable.interrupted = 0, false
 	return nil
 }
 
 func (s *session) awaitBarrier(checked bool) error {
 	l := s.link
 	// The client's own cancel has come too late for what is committed. Anybody else's is meant to end the wait.
-	if l.interrupted && (!s.cancelled.Load() || l.broken != nil) {
+	if l.work.durable.interrupted && (!s.cancelled.Load() || l.broken != nil) {
 		return errUnreplicated
 	}
 	spared := func() bool {
-		return !l.interrupted && l.committed&twoPhase == 0 && !l.maySkipUnwritten(l.committed) && (checked || l.onlyRead || l.committed == touched || s.stillCannotSkip())
+		return !l.work.durable.interrupted && l.work.durable.committed&twoPhase == 0 && !l.maySkipUnwritten(l.work.durable.committed) && (checked || l.work.durable.onlyRead || l.work.durable.committed == touched || s.stillCannotSkip())
 	}
 	read := func() bool {
-		return !l.interrupted && !l.maySkip(l.committed) && l.seemsToRead() && s.stillHolds()
+		return !l.work.durable.interrupted && !l.maySkip(l.work.durable.committed) && l.seemsToRead() && s.stillHolds()
 	}
-	doubt := barrier.Doubt{Ticket: l.ticket, Spared: spared, Read: read, OnDisk: l.onDisk(checked) && !l.interrupted && !l.maySkip(l.committed)}
+	doubt := barrier.Doubt{Ticket: l.work.durable.ticket, Spared: spared, Read: read, OnDisk: l.onDisk(checked) && !l.work.durable.interrupted && !l.maySkip(l.work.durable.committed)}
 	doubt.Applies = s.mayApply(checked)
 	for {
 		ctx := s.waitContext()
@@ -230,10 +232,10 @@ func (s *session) awaitBarrier(checked bool) error {
 		}
 		switch err := s.m.barrier.Secure(ctx, l.conn, doubt); {
 		case err != nil && ctx.Err() != nil:
-		case wasCancelled(err) && !l.reach.Kinds.Has(stores) && !s.m.barrier.StandbyAway(l.conn): // it was not meant for this read
+		case wasCancelled(err) && !l.work.reach.Kinds.Has(stores) && !s.m.barrier.StandbyAway(l.conn): // it was not meant for this read
 		case errors.Is(err, barrier.ErrNoBackend) && s.tx == wire.TxIdle && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
 			return doubt.SecureBy(s.runBarrier)
-		case errors.Is(err, barrier.ErrNoBackend) && s.tx == wire.TxOpen && l.block == blockChained && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
+		case errors.Is(err, barrier.ErrNoBackend) && s.tx == wire.TxOpen && l.work.flight.block == blockChained && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
 			return s.outsideChain(func() error { return doubt.SecureBy(s.runBarrier) })
 		default:
 			return err
@@ -249,8 +251,8 @@ func wasCancelled(err error) bool {
 // runBarrier is for a server that takes no new connection, as in a smart shutdown. The backend is idle.
 func (s *session) runBarrier(sql string) error {
 	l := s.link
-	l.reads = "" // its own reads are counted too
-	if _, err := s.ask(sql); err != nil || !l.interrupted {
+	l.counts.reads = "" // its own reads are counted too
+	if _, err := s.ask(sql); err != nil || !l.work.durable.interrupted {
 		return err
 	}
 	return errUnreplicated
@@ -260,13 +262,13 @@ func (s *session) runBarrier(sql string) error {
 // standby that is away, though it may only have read. Until then, its locks still tell.
 func (s *session) beforeCommit() error {
 	l := s.link
-	if !l.nothingCommits() || !s.m.barrier.StandbyAway(l.conn) || !l.maySkip(ran) && !l.readsLazily(l.reach.Kinds) {
+	if !l.nothingCommits() || !s.m.barrier.StandbyAway(l.conn) || !l.maySkip(ran) && !l.readsLazily(l.work.reach.Kinds) {
 		return nil
 	}
 	if err := s.catchUp(); err != nil || s.skipping {
 		return err
 	}
-	l.onlyRead = l.split == 0 && l.open&declared == 0 && s.m.barrier.OnlyReads(s.waitContext(), l.conn)
+	l.work.durable.onlyRead = l.work.durable.split == 0 && l.work.durable.open&declared == 0 && s.m.barrier.OnlyReads(s.waitContext(), l.conn)
 	return s.hearBackend()
 }
 

@@ -42,8 +42,8 @@ const (
 )
 
 func (s *session) compileSettings() [2]string {
-	conflict, _ := s.settings.Get("plpgsql.variable_conflict")
-	params, _ := s.settings.Get("plpgsql.print_strict_params")
+	conflict, _ := s.env.settings.Get("plpgsql.variable_conflict")
+	params, _ := s.env.settings.Get("plpgsql.print_strict_params")
 	return [2]string{conflict, params}
 }
 
@@ -51,9 +51,9 @@ func (s *session) compileSettings() [2]string {
 func (s *session) noteCompiled(v *plain.Verdict) {
 	l := s.link
 	l.unfit = l.unfit || v.Kinds.Has(plain.Compiles|plain.KeepsPath) || v.Kinds.Has(plain.KeepsTypes) && v.Kinds.Has(plain.Definitions)
-	shifted := l.adjusted || adjusts(v) || len(l.reach.Schemas) > 0
-	l.unfit = l.unfit || l.reach.Kinds.Has(plain.KeepsStyle) && shifted
-	if !kindsOf(v).Has(plain.RunsCode|plain.Definitions|plain.Compiles|plain.KeepsTypes|plain.Temporary) && !l.reach.Kinds.Has(plain.KeepsRight) {
+	shifted := l.work.adjusted || adjusts(v) || len(l.work.reach.Schemas) > 0
+	l.unfit = l.unfit || l.work.reach.Kinds.Has(plain.KeepsStyle) && shifted
+	if !kindsOf(v).Has(plain.RunsCode|plain.Definitions|plain.Compiles|plain.KeepsTypes|plain.Temporary) && !l.work.reach.Kinds.Has(plain.KeepsRight) {
 		return
 	}
 	kept, ok := l.conn.Compiled.(*compiled)
@@ -65,7 +65,7 @@ func (s *session) noteCompiled(v *plain.Verdict) {
 	if v.Kinds.Has(plain.KeepsRight) {
 		kept.inlined.noteUsed(v)
 	}
-	kept.inlined.doubted = kept.inlined.doubted || l.reach.Kinds.Has(plain.KeepsRight) && shifted
+	kept.inlined.doubted = kept.inlined.doubted || l.work.reach.Kinds.Has(plain.KeepsRight) && shifted
 	if kept.outdated = kept.outdated || v.Kinds.Has(plain.Compiles); !kept.outdated {
 		for name := range v.Functions() {
 			kept.functions[name] = true
@@ -199,5 +199,5 @@ func (s *session) quietSince(verdicts []*plain.Verdict) plain.Moment {
 		return 0
 	}
 	s.lookAtNames()
-	return s.link.naming.quietSince
+	return s.link.counts.naming.quietSince
 }

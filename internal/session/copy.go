@@ -42,7 +42,7 @@ func (s *session) copyIn(o *op) error {
 		return s.readError(pumpErr)
 	}
 	if err == nil && p.flushes && p.synced && !p.finished && l.failedBeforeData(p.started) {
-		l.copy = copySynced
+		l.work.flight.copy = copySynced
 	}
 	if err == nil && p.stray != 0 {
 		return s.refuseStray(p.stray)

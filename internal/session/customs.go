@@ -22,8 +22,8 @@ func (s *session) noteForeignNames() {
 	if backend.FindParam(l.conn.Params(), "client_encoding") == "UTF8" {
 		return
 	}
-	names := slices.Concat(l.reach.Settings, l.reach.Locals)
-	for name := range s.settings.All() {
+	names := slices.Concat(l.work.reach.Settings, l.work.reach.Locals)
+	for name := range s.env.settings.All() {
 		names = append(names, name)
 	}
 	if slices.ContainsFunc(names, func(name string) bool { return !sqltext.IsASCII([]byte(name)) }) {
@@ -36,8 +36,8 @@ type presumed [][]string
 
 // presume returns the settings by which a request asks for a backend, given the verdict on its first statement.
 func (s *session) presume(n need, first *plain.Verdict) (want backend.Settings, p presumed) {
-	want = s.settings
-	makes := slices.ContainsFunc(first.Settings, s.isNewCustom) || slices.ContainsFunc(first.Locals, s.isNewCustom)
+	want = s.env.settings
+	makes := slices.ContainsFunc(first.Settings, s.env.isNewCustom) || slices.ContainsFunc(first.Locals, s.env.isNewCustom)
 	if !makes || n.overtaken {
 		return want, nil
 	}
@@ -48,7 +48,7 @@ func (s *session) presume(n need, first *plain.Verdict) (want backend.Settings, 
 		first = s.resolve(n.first, n.params)
 	}
 	for _, names := range n.first.Claim.LeadingCustoms(first, n.params) {
-		names = slices.DeleteFunc(names, s.knows)
+		names = slices.DeleteFunc(names, s.env.knows)
 		for _, name := range names {
 			want = want.With(name, "")
 		}

@@ -17,7 +17,7 @@ func (s *session) cutCommit() bool {
 	query := &s.query
 	text := s.summaryOf(query)
 	if len(text.Commands) != 2 || !text.StartsWith(classify.Begin, classify.Start) || text.Commands[1].Verb != classify.Commit ||
-		!s.asciiSafe || !s.waitsThoughItReads(query) || !lastCommit.Match(query.SQL[text.Commands[1].Head:]) {
+		!s.env.asciiSafe || !s.waitsThoughItReads(query) || !lastCommit.Match(query.SQL[text.Commands[1].Head:]) {
 		return false
 	}
 	query.SQL, query.Classified = query.SQL[:text.Commands[1].Head], false
@@ -28,10 +28,10 @@ func (s *session) cutCommit() bool {
 func (s *session) forwardCutCommit() error {
 	if err := s.exchange(); err != nil {
 		return err
-	} else if s.tx != wire.TxOpen || s.link.stop != unstopped {
+	} else if s.tx != wire.TxOpen || s.link.work.flight.stop != unstopped {
 		return s.conclude()
 	}
-	s.link.inFlight = inFlight{stage: atMessage}
+	s.link.work.flight = inFlight{stage: atMessage}
 	s.query.SQL, s.query.Classified = []byte("COMMIT"), false
 	return s.forwardQuery(false, false)
 }

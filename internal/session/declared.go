@@ -69,9 +69,9 @@ func (s *session) noteDeclared(kept *compiled, v *plain.Verdict) {
 	if kept.typedAt == 0 {
 		kept.typedAt = s.leasedAt
 	}
-	role, _ := s.settings.Get("role")
-	user, _ := s.settings.Get("session_authorization")
-	for _, name := range slices.Concat([]string{s.client.Login.User, s.link.defaultRole, role, user}, v.Roles, s.link.reach.Roles) {
+	role, _ := s.env.settings.Get("role")
+	user, _ := s.env.settings.Get("session_authorization")
+	for _, name := range slices.Concat([]string{s.client.Login.User, s.link.defaultRole, role, user}, v.Roles, s.link.work.reach.Roles) {
 		if name != "" && name != plain.Unknown && name != backend.Unset && !slices.Contains(kept.roles, name) {
 			kept.roles = append(kept.roles, name)
 		}

@@ -23,16 +23,16 @@ const lentAtOnce = 128
 // lendChannels has an idle backend listen on the session's channels.
 func (s *session) lendChannels() error {
 	l := s.link
-	if s.listener == nil || l.channel.Lent != nil {
+	if s.listener == nil || l.work.channel.Lent != nil {
 		return nil
 	}
-	l.channel.Lent = s.listener.Channels()
+	l.work.channel.Lent = s.listener.Channels()
 	if lost := s.lostChannels(); lost != nil {
 		return lost
 	}
 	s.listener.Claim(l.conn.PID, s.pid)
-	for some := range slices.Chunk(l.channel.Lent, lentAtOnce) {
-		l.reach.Kinds |= plain.Channels
+	for some := range slices.Chunk(l.work.channel.Lent, lentAtOnce) {
+		l.work.reach.Kinds |= plain.Channels
 		if err := s.listenOnBackend(some); err != nil {
 			return err
 		}
@@ -60,8 +60,8 @@ const channelsSQL = "SET LOCAL statement_timeout = 0; SET LOCAL client_encoding 
 
 // settleChannels moves the lease's changes to the hub, and leaves the backend with no channel.
 func (s *session) settleChannels() error {
-	ch := &s.link.channel
-	if s.holds &^= carry.Unmarked; ch.Lent == nil && !s.link.reach.Kinds.Has(plain.Channels) {
+	ch := &s.link.work.channel
+	if s.holds &^= carry.Unmarked; ch.Lent == nil && !s.link.work.reach.Kinds.Has(plain.Channels) {
 		return nil
 	}
 	s.m.metrics.probes.channels.Inc()
@@ -83,7 +83,7 @@ func (s *session) settleChannels() error {
 
 // adoptChannels makes the backend's channels those of the session.
 func (s *session) adoptChannels(listed []string) error {
-	ch := &s.link.channel
+	ch := &s.link.work.channel
 	s.link.noteUnmarked()
 	kept := map[string]bool{}
 	if ch.Lent != nil {
@@ -136,7 +136,7 @@ func (s *session) handOver(channels []string, kept map[string]bool) error {
 	defer s.listener.Unlisten(mark)
 	err := s.sendMark(mark, markPatience)
 	if noneCanNotify(err) { // then none is under way
-		if l.channel.AllOn(kept) && (len(kept) == 0 || s.doWithoutMark()) {
+		if l.work.channel.AllOn(kept) && (len(kept) == 0 || s.doWithoutMark()) {
 			return s.leaveToHub()
 		}
 		err = s.sendMark(mark, "0")
@@ -147,11 +147,11 @@ func (s *session) handOver(channels []string, kept map[string]bool) error {
 	if err != nil {
 		return err
 	}
-	if err = s.listener.SyncTo(s.ctx, mark, kept); err == nil && !l.channel.AllOn(kept) {
+	if err = s.listener.SyncTo(s.ctx, mark, kept); err == nil && !l.work.channel.AllOn(kept) {
 		err = s.deliverReceived()
 	}
 	if err == nil {
-		l.unmarked, l.marked = false, true
+		l.unmarked, l.work.marked = false, true
 	}
 	return err
 }
@@ -165,10 +165,10 @@ func (s *session) deliverReceived() (err error) {
 	}
 	if err != nil {
 		return err
-	} else if l.channel.Overflowed() || s.listener.Due() {
+	} else if l.work.channel.Overflowed() || s.listener.Due() {
 		return notify.Overflow()
 	}
-	own, had := l.channel.Received, len(s.out)
+	own, had := l.work.channel.Received, len(s.out)
 	carry.ReplaceSender(own, l.conn.PID, s.pid)
 	s.out = slices.Concat(s.out, carry.Without(shared, own), own)
 	s.showSenders(s.out[had:])
@@ -177,11 +177,11 @@ func (s *session) deliverReceived() (err error) {
 
 // receiveNotification takes one from the backend. Where the hub has none for the client, they need not pile up behind a reply that is held back.
 func (s *session) receiveNotification(body []byte) (err error) {
-	ch := &s.link.channel
+	ch := &s.link.work.channel
 	if ch.Receive(body); ch.Lent == nil && len(ch.Received) > maxWhole {
 		var earlier []byte
 		earlier, s.out = carry.Sift(s.out)
-		s.link.noticed = 0
+		s.link.work.flight.noticed = 0
 		_, err = s.Write(append(earlier, s.takeReceived()...))
 	}
 	return err
@@ -190,7 +190,7 @@ func (s *session) receiveNotification(body []byte) (err error) {
 // takeReceived returns the backend's notifications so far, as the client is to see them.
 func (s *session) takeReceived() (own []byte) {
 	l := s.link
-	own, l.channel.Received = l.channel.Received, nil
+	own, l.work.channel.Received = l.work.channel.Received, nil
 	carry.ReplaceSender(own, l.conn.PID, s.pid)
 	s.showSenders(own)
 	return own
@@ -211,7 +211,7 @@ func markSQL(mark, lockTimeout string) string {
 
 // sendMark notifies a channel, and returns when the backend has read the queue up to there.
 func (s *session) sendMark(mark, lockTimeout string) error {
-	ch := &s.link.channel
+	ch := &s.link.work.channel
 	ch.Mark = mark
 	_, err := s.ask(markSQL(mark, lockTimeout) + "; LISTEN " + sqltext.QuoteIdent(mark))
 	// PostgreSQL 19 does not wake a backend for its own notification if another is about to.

@@ -73,7 +73,7 @@ func (s *session) settleInlined() {
 	if in == nil || !in.doubted || l.unfit || l.broken != nil {
 		return
 	}
-	defer func() { l.reads, l.movedAt = "", plain.Now() }() // it reads definitions
+	defer func() { l.counts.reads, l.counts.movedAt = "", plain.Now() }() // it reads definitions
 	for _, c := range in.used {
 		if allowed, tried := in.blocks[c]; tried && !allowed {
 			return

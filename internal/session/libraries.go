@@ -53,7 +53,7 @@ var librarySetting = regexp.MustCompile(`^(pg_trgm\.((strict_)?word_)?similarity
 // hasUnknownSettingOf reports whether the client has any other setting with a library's prefix. Loading would drop that, and the
 // client may have met only a namesake.
 func (s *session) hasUnknownSettingOf(library string) bool {
-	for name := range s.settings.All() {
+	for name := range s.env.settings.All() {
 		if prefix, _, custom := strings.Cut(name, "."); custom && strings.HasPrefix(library, prefix) && !librarySetting.MatchString(name) {
 			return true
 		}

@@ -33,7 +33,7 @@ func (s *session) listenToAll(commands []classify.Command) *wire.Error {
 	for i := range commands {
 		channels[i] = commands[i].Name.String()
 	}
-	ctx, stop := s.patience(s.statementTimeout)
+	ctx, stop := s.patience(s.env.statementTimeout)
 	defer stop()
 	return s.listen(ctx, channels)
 }

@@ -27,13 +27,13 @@ func (s *session) noteListings(text *prepared.Statement) error {
 		lacks = lacks || s.statements.Copy(st) < prepared.Unchecked
 	}
 	if !lacks || text.Summary.Count != 1 || text == &s.query && text.Summary.Params ||
-		!s.asciiSafe || l.conn.Version/10000 > catalog.NewestMajor { // whose view may have other columns
+		!s.env.asciiSafe || l.conn.Version/10000 > catalog.NewestMajor { // whose view may have other columns
 		return nil
 	}
 	note := func(st *prepared.Statement) {
 		if !s.isRewritten(st) && s.resolve(st, nil).Kinds.Has(plain.ReadsStatements) {
 			if _, edits := s.completeListing(st); edits != nil {
-				l.listings = append(l.listings, st)
+				l.work.flight.listings = append(l.work.flight.listings, st)
 			}
 		}
 	}
@@ -43,7 +43,7 @@ func (s *session) noteListings(text *prepared.Statement) error {
 			note(st)
 		}
 	}
-	if l.listings == nil {
+	if l.work.flight.listings == nil {
 		return nil
 	}
 	l.close(wire.KindStatement, ownName, op{hidden: true})
@@ -51,7 +51,7 @@ func (s *session) noteListings(text *prepared.Statement) error {
 	l.describe(wire.KindStatement, ownName, op{hidden: true, learns: true})
 	l.close(wire.KindStatement, ownName, op{hidden: true})
 	err := s.catchUp()
-	l.listed = &merge.Description{Fields: l.answer.fields}
+	l.work.flight.listed = &merge.Description{Fields: l.answer.fields}
 	return err
 }
 
@@ -73,7 +73,7 @@ func appendUnedited(out, body []byte, unedited *merge.Description) []byte {
 
 // completeListing is rewrite for such a query. It leaves alone a text whose meaning the WITH query might change.
 func (s *session) completeListing(query *prepared.Statement) ([]byte, *carry.Edited) {
-	e, lexer := carry.Edit(query.SQL, s.param("client_encoding") == "UTF8"), sqltext.NewLexer(query.SQL, s.dialect)
+	e, lexer := carry.Edit(query.SQL, s.param("client_encoding") == "UTF8"), sqltext.NewLexer(query.SQL, s.env.dialect)
 	isAny := func(t sqltext.Token, words ...string) bool {
 		return slices.ContainsFunc(words, func(word string) bool { return lexer.Is(t, word) })
 	}

@@ -26,7 +26,7 @@ func (s *session) noteLurking() {
 	}
 	if s.holds&(carry.Owner|carry.Temporary|carry.Unread) == 0 {
 		s.lurking = nothingLurks
-	} else if s.lurking == nothingLurks && slices.ContainsFunc(s.link.reach.verdicts, attaches) {
+	} else if s.lurking == nothingLurks && slices.ContainsFunc(s.link.work.reach.verdicts, attaches) {
 		s.lurking = mayLurk
 	}
 }

@@ -43,7 +43,7 @@ func (q *lull) covers(from, until plain.Moment) bool {
 	return q.from <= from && until <= q.until
 }
 
-func (l *link) mayLook() bool { return time.Since(l.naming.refusedAt) >= forbiddenFor }
+func (l *link) mayLook() bool { return time.Since(l.counts.naming.refusedAt) >= forbiddenFor }
 
 // lookAtNames asks an idle backend whether a relation has changed since its last look, and returns its reads of all else.
 // A loss shows at the next exchange.
@@ -61,7 +61,7 @@ func (s *session) lookAtNames() (others lease.Reads) {
 
 // takeLook takes the row of lease.Names, or else why there is none.
 func (s *session) takeLook(rows [][]string, err error, sent plain.Moment) (others lease.Reads) {
-	w := &s.link.naming
+	w := &s.link.counts.naming
 	if len(rows) == 0 {
 		if w.quietSince = plain.Now(); isDenial(err) {
 			w.refusedAt = time.Now()
@@ -80,13 +80,13 @@ func (s *session) takeLook(rows [][]string, err error, sent plain.Moment) (other
 // for the first time, or again after an ANALYZE, and none has changed since before the transaction.
 func (s *session) explainReads() {
 	l := s.link
-	if others := s.lookAtNames(); others != "" && l.naming.quietSince < l.began && (others == l.others || s.stampsHold(others)) {
-		l.rereadAt = l.naming.quietSince
+	if others := s.lookAtNames(); others != "" && l.counts.naming.quietSince < l.work.began && (others == l.counts.others || s.stampsHold(others)) {
+		l.counts.rereadAt = l.counts.naming.quietSince
 	} else {
-		l.movedAt = plain.Now()
+		l.counts.movedAt = plain.Now()
 	}
-	if l.naming.quietSince > l.began {
-		s.catalog.surprised.Store(int64(l.naming.quietSince))
+	if l.counts.naming.quietSince > l.work.began {
+		s.catalog.surprised.Store(int64(l.counts.naming.quietSince))
 	}
 }
 
@@ -94,7 +94,7 @@ func (s *session) explainReads() {
 // If not, the caller must advance that.
 func (s *session) stampsHold(others lease.Reads) bool {
 	l, own := s.link, op{hidden: true, asked: true}
-	args := lease.StampArgs(l.others, others, 0)
+	args := lease.StampArgs(l.counts.others, others, 0)
 	if args != nil && lease.NeedsWitnesses(args) {
 		args = s.callWitnesses()
 	}
@@ -106,7 +106,7 @@ func (s *session) stampsHold(others lease.Reads) bool {
 	l.executeOwn(lease.Stamp, own, args...)
 	l.sync(own)
 	rows, _ := s.takeAnswer()
-	return len(rows) > 0 && l.stamps.Take(args, rows[0])
+	return len(rows) > 0 && l.counts.stamps.Take(args, rows[0])
 }
 
 // callWitnesses has the backend read all domains of the transaction's proofs, and returns the arguments of lease.Stamp for its reads until then.
@@ -114,13 +114,13 @@ func (s *session) callWitnesses() []string {
 	const most = 1024
 	l := s.link
 	var domains []uint32
-	for _, v := range l.reach.verdicts {
+	for _, v := range l.work.reach.verdicts {
 		if v.Level != plain.Owner && !v.Kinds.Has(plain.Latent) {
 			domains = append(domains, v.Domains...)
 		}
 	}
 	slices.Sort(domains)
-	if domains = slices.Compact(domains); len(domains) == 0 || len(domains) > most || !s.asciiSafe {
+	if domains = slices.Compact(domains); len(domains) == 0 || len(domains) > most || !s.env.asciiSafe {
 		return nil
 	}
 	const untimed = "SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 10;"
@@ -132,8 +132,8 @@ func (s *session) callWitnesses() []string {
 	if _, err := s.ask(untimed + rows[0][1]); err != nil {
 		return nil
 	}
-	if others := s.lookAtNames(); others != "" && l.naming.quietSince < l.began {
-		return lease.StampArgs(l.others, others, witnesses)
+	if others := s.lookAtNames(); others != "" && l.counts.naming.quietSince < l.work.began {
+		return lease.StampArgs(l.counts.others, others, witnesses)
 	}
 	return nil
 }
@@ -142,13 +142,13 @@ func (s *session) callWitnesses() []string {
 // changed from before the transaction until now, since nothing can then have come and gone.
 func (s *session) verifyLate() bool {
 	l := s.link
-	quiet := l.naming.quietSince
-	if quiet >= l.began {
+	quiet := l.counts.naming.quietSince
+	if quiet >= l.work.began {
 		return false
 	}
-	if _, err := s.refresh(s.askCatalog, quiet, slices.Clone(l.reach.verdicts)); err != nil || !l.verifiedSince(quiet) {
+	if _, err := s.refresh(s.askCatalog, quiet, slices.Clone(l.work.reach.verdicts)); err != nil || !l.verifiedSince(quiet) {
 		return false
 	}
 	s.lookAtNames()
-	return l.naming.quietSince == quiet
+	return l.counts.naming.quietSince == quiet
 }

@@ -77,7 +77,7 @@ func (s *session) redate(st *prepared.Statement, ask catalog.Ask) {
 }
 
 func (s *session) use() prepared.Use {
-	return prepared.Use{At: plain.Now(), Lookup: s.lookup(), Unsure: s.link != nil && s.link.unwound}
+	return prepared.Use{At: plain.Now(), Lookup: s.lookup(), Unsure: s.link != nil && s.link.work.unwound}
 }
 
 // noteUse follows a use under the settings of the statement's Parse.
@@ -174,5 +174,5 @@ func (s *session) movedSchemas(a, b prepared.Lookup) []string {
 }
 
 func (s *session) hasTimeLiteral(st *prepared.Statement) bool {
-	return s.mayHaveTime(st) && classify.HasTimeLiteral(st.SQL, s.dialect)
+	return s.mayHaveTime(st) && classify.HasTimeLiteral(st.SQL, s.env.dialect)
 }

@@ -32,25 +32,25 @@ func (s *session) deriveParsing() {
 		parsing = append(parsing, backend.Param{Name: name, Value: s.param(name)})
 	}
 	for _, name := range unreported {
-		if value, ok := s.settings.Get(name); ok {
+		if value, ok := s.env.settings.Get(name); ok {
 			parsing = append(parsing, backend.Param{Name: name, Value: value})
 		}
 	}
-	s.parsing = backend.Settings{}.WithAll(parsing...)
+	s.env.parsing = backend.Settings{}.WithAll(parsing...)
 }
 
 // noteAdjusts records whether a statement may change how later ones are read. So may the end of its transaction.
 func (s *session) noteAdjusts(summary *classify.Summary, v *plain.Verdict) {
 	l := s.link
-	l.resets = l.resets || len(v.Defaults) > 0 || setsName(&v.State)
-	if r := &l.reach; len(r.Schemas)+len(r.Defaults) > 0 && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
-		l.unwound = true
+	l.work.flight.resets = l.work.flight.resets || len(v.Defaults) > 0 || setsName(&v.State)
+	if r := &l.work.reach; len(r.Schemas)+len(r.Defaults) > 0 && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
+		l.work.unwound = true
 	}
 	if adjusts(v) {
 		s.noteHorizon(s.askIfFree)
-		l.noteAdjusted()
-	} else if l.adjusted && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
-		l.noteAdjusted()
+		l.work.noteAdjusted()
+	} else if l.work.adjusted && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
+		l.work.noteAdjusted()
 	}
 }
 
@@ -59,19 +59,19 @@ func adjusts(v *plain.Verdict) bool {
 		slices.ContainsFunc(v.Settings, classify.AffectsParsing) || slices.ContainsFunc(v.Locals, classify.AffectsParsing)
 }
 
-func (t *transaction) noteAdjusted() { t.adjusted, t.parsing = true, parsingStale }
+func (t *transaction) noteAdjusted() { t.adjusted, t.flight.parsing = true, parsingStale }
 
 // refreshParsing brings s.parsing up to date, if that matters to a statement. The caller must check s.skipping.
 func (s *session) refreshParsing(st *prepared.Statement) error {
 	l := s.link
-	if l.parsing != parsingStale {
+	if l.work.flight.parsing != parsingStale {
 		return nil
 	}
 	summary := s.summaryOf(st)
 	if matters := summary.Strings && summary.Plannable || summary.Has(classify.Prepare, classify.Execute); !matters {
 		return nil
 	}
-	l.parsing = parsingAsked
+	l.work.flight.parsing = parsingAsked
 	l.runAs(parsingSQL(), op{hidden: true, refreshes: true})
 	return s.catchUp()
 }
@@ -86,14 +86,14 @@ func (s *session) takeParsing(row []byte) {
 	names, _ := classify.ParsingSettings()
 	if values, _ := wire.DecodeDataRow(nil, row); len(values) == len(names) {
 		for i, name := range names {
-			s.parsing = s.parsing.With(name, string(values[i]))
+			s.env.parsing = s.env.parsing.With(name, string(values[i]))
 		}
 	}
 }
 
 func (s *session) reading() prepared.Reading {
 	now := s.use()
-	return prepared.Reading{Parsing: s.parsing, At: now.At, Changes: s.catalog.Changes(), Lookup: now.Lookup, Used: now}
+	return prepared.Reading{Parsing: s.env.parsing, At: now.At, Changes: s.catalog.Changes(), Lookup: now.Lookup, Used: now}
 }
 
 var lexingSettings = []string{"client_encoding", "standard_conforming_strings"}
@@ -102,18 +102,18 @@ var lexingSettings = []string{"client_encoding", "standard_conforming_strings"}
 func (s *session) lexesAlike(st *prepared.Statement) bool {
 	return !slices.ContainsFunc(lexingSettings, func(name string) bool {
 		then, _ := st.Parsing.Get(name)
-		now, _ := s.parsing.Get(name)
+		now, _ := s.env.parsing.Get(name)
 		return then != now
 	})
 }
 
 // isDated reports whether a statement's literals or names would be read differently now than when it was parsed.
 func (s *session) isDated(st *prepared.Statement) bool {
-	if st.Parsing == s.parsing || !s.summaryOf(st).Plannable {
+	if st.Parsing == s.env.parsing || !s.summaryOf(st).Plannable {
 		return false
 	}
 	then, _ := st.Parsing.Get("client_encoding")
-	now, _ := s.parsing.Get("client_encoding")
+	now, _ := s.env.parsing.Get("client_encoding")
 	return st.Summary.Strings || then != now && !sqltext.IsASCII(st.SQL)
 }
 
@@ -122,8 +122,8 @@ func (s *session) asBefore(st *prepared.Statement) (restore func()) {
 	if !s.isDated(st) {
 		return func() {}
 	}
-	s.link.run(adjustingSQL(s.parsing, st.Parsing))
-	return func() { s.link.run(adjustingSQL(st.Parsing, s.parsing)) }
+	s.link.run(adjustingSQL(s.env.parsing, st.Parsing))
+	return func() { s.link.run(adjustingSQL(st.Parsing, s.env.parsing)) }
 }
 
 // adjustingSQL returns a statement that goes from one set of settings to another until the transaction ends.

@@ -13,7 +13,7 @@ func TestNoticeGoesAheadOfTheTagWithoutReadingEarlierOnes(t *testing.T) {
 	body := []byte("SNOTICE\x00Mchecked\x00\x00")
 	notice, tag := wire.Append(nil, wire.MsgNoticeResponse, body), wire.AppendCommandComplete(nil, "INSERT 0 1")
 	s := &session{link: new(link), scratch: new(scratch)}
-	s.out, s.link.lone = bytes.Clone(tag), convertedRead
+	s.out, s.link.work.flight.lone = bytes.Clone(tag), convertedRead
 	s.notice(new(op), body)
 	copy(s.out[1:], wire.Append(nil, 0, make([]byte, len(body)+len(tag)))[1:wire.HeaderLen]) // a search from the start would now miss the tag
 	s.notice(new(op), body)

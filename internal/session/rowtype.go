@@ -22,11 +22,11 @@ import (
 
 // lookup returns what decides, beside the catalog, what a statement's names stand for.
 func (s *session) lookup() (in prepared.Lookup) {
-	in.Path, _ = s.settings.Get(searchPath)
-	in.Role, _ = s.settings.Get(roleSetting)
-	in.User, _ = s.settings.Get(userSetting)
+	in.Path, _ = s.env.settings.Get(searchPath)
+	in.Role, _ = s.env.settings.Get(roleSetting)
+	in.User, _ = s.env.settings.Get(userSetting)
 	if in.Temporary = s.hadTemporary; s.link != nil {
-		r := &s.link.reach
+		r := &s.link.work.reach
 		in.Local = strings.Join(r.Schemas, ",")
 		in.Reset = slices.ContainsFunc(r.Defaults, func(d plain.Default) bool { return d.Name == "" || d.Name == searchPath })
 		in.Replaced = slices.Contains(r.Settings, searchPath) || slices.Contains(r.Locals, searchPath)
@@ -56,7 +56,7 @@ func (s *session) askWithin(sql string, args ...string) ([][]string, error) {
 	isolate := s.underSavepoint
 	if s.mayRunApart() {
 		isolate = s.apart
-	} else if s.tx != wire.TxOpen || l.block.closes() {
+	} else if s.tx != wire.TxOpen || l.work.flight.block.closes() {
 		return nil, nil
 	}
 	for i, arg := range args {
@@ -75,10 +75,10 @@ func (s *session) askWithin(sql string, args ...string) ([][]string, error) {
 
 // keepColumns parses such a query so that it has its old result, and reports whether it could.
 func (s *session) keepColumns(name []byte, st *prepared.Statement, now []wire.Field) bool {
-	q := sqltext.ReadStarQuery(st.SQL, s.dialect)
+	q := sqltext.ReadStarQuery(st.SQL, s.env.dialect)
 	ofNoTable := func(f wire.Field) bool { return f.Table == 0 }
 	if q == nil || !slices.ContainsFunc(now, ofNoTable) || st.Lookup != s.lookup() || strings.Contains(st.Lookup.Local, plain.Unknown) || s.calls.discarded > st.At ||
-		!s.asciiSafe || !s.lexesAlike(st) || s.isRewritten(st) || s.isForbidden() {
+		!s.env.asciiSafe || !s.lexesAlike(st) || s.isRewritten(st) || s.isForbidden() {
 		return false
 	}
 	names := s.oldNames(st, q, now)
@@ -91,7 +91,7 @@ func (s *session) keepColumns(name []byte, st *prepared.Statement, now []wire.Fi
 		}
 	}
 	head, tail, end := q.Keeping(names)
-	e := carry.Edit(st.SQL[:end], s.dialect.UTF8)
+	e := carry.Edit(st.SQL[:end], s.env.dialect.UTF8)
 	e.Add(head)
 	e.CopyTo(end)
 	e.Add(tail)

@@ -23,13 +23,13 @@ func (l *link) needsMark() bool {
 
 // noteUnmarked follows a transaction.
 func (l *link) noteUnmarked() {
-	if !l.unmarked && !l.marked {
+	if !l.unmarked && !l.work.marked {
 		l.unmarked = l.mayHaveNotified()
 	}
 }
 
 func (l *link) mayHaveNotified() bool {
-	return l.reach.Kinds.Has(plain.Notifies) || !l.holds(l.check == passed)
+	return l.work.reach.Kinds.Has(plain.Notifies) || !l.holds(l.work.check == passed)
 }
 
 // errUnheard says that a listener needs another backend.

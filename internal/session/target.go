@@ -11,12 +11,12 @@ import (
 func (s *session) target() string {
 	const head = 4 << 10
 	sql := s.arrivingSQL()
-	_, name := sqltext.TargetOf(sql[:min(len(sql), head)], s.dialect)
+	_, name := sqltext.TargetOf(sql[:min(len(sql), head)], s.env.dialect)
 	if name.Name == "" {
 		return s.client.Login.User
 	}
 	if name.Schema == "" {
-		name.Schema, _ = s.settings.Get(searchPath)
+		name.Schema, _ = s.env.settings.Get(searchPath)
 	}
 	return name.String()
 }

@@ -13,7 +13,7 @@ import (
 // noteVanishing takes a statement that has been accounted for.
 func (s *session) noteVanishing(st *prepared.Statement, v *plain.Verdict) {
 	const defines, defineRunAndChange = plain.Temporary | plain.Definitions, 3
-	r := &s.link.reach
+	r := &s.link.work.reach
 	latent := r.Kinds.Has(plain.Latent) && !r.redefined
 	if !r.Kinds.Has(defines) || r.vanishes && !latent {
 		return
@@ -21,7 +21,7 @@ func (s *session) noteVanishing(st *prepared.Statement, v *plain.Verdict) {
 	r.vanishes = r.vanishes || st.Summary.Plannable && v.Kinds.Has(plain.Temporary|plain.Releases)
 	callsDDL := latent && st.Summary.Runs && v.Kinds.Has(plain.DefinesWithin)
 	r.redefined = r.redefined || callsDDL && st.Summary.Count == 1
-	lexer, first := sqltext.NewLexer(st.SQL, s.dialect), true
+	lexer, first := sqltext.NewLexer(st.SQL, s.env.dialect), true
 	for token := lexer.Next(); token.Kind != sqltext.EOF; first, token = lexer.Is(token, ";"), lexer.Next() {
 		is := func(words ...string) bool {
 			return slices.ContainsFunc(words, func(word string) bool { return lexer.Is(token, word) })

@@ -25,7 +25,7 @@ func (s *session) stream(length int) error {
 	if err := s.sendReplies(); err != nil {
 		return err
 	}
-	s.link.completed = false
+	s.link.work.durable.completed = false
 	return s.streamNext(length)
 }
 
@@ -43,7 +43,7 @@ func (s *session) receiveLongReport(o *op) error {
 		found, body, next, _ := wire.Cut(rest)
 		if found == typ && bytes.Equal(body, start) {
 			at := len(s.out) - len(rest)
-			s.out, l.noticed = append(s.out[:at], next...), 0
+			s.out, l.work.flight.noticed = append(s.out[:at], next...), 0
 			if err := s.sendFirst(at); err != nil {
 				return err
 			}
@@ -60,7 +60,7 @@ func (s *session) receiveLongReport(o *op) error {
 // streamNext passes the backend's next message on, ahead of any pending replies.
 func (s *session) streamNext(length int) error {
 	l := s.link
-	mayCommit := l.commit != commitsNothing && l.reach.Kinds.Has(plain.Writes)
+	mayCommit := l.work.flight.commit != commitsNothing && l.work.reach.Kinds.Has(plain.Writes)
 	if mayCommit && length <= maxWhole {
 		if _, _, err := l.conn.R.Peek(); err != nil {
 			return l.lose(err)

@@ -11,15 +11,15 @@ import (
 // has no backend to hold that, so it returns just the columns that it would have then. It reports whether it could.
 func (s *session) runAsDescribed(name []byte, st *prepared.Statement, now []wire.Field) bool {
 	then := st.Desc.Fields
-	nothingRan := s.statements.IsNew(st) && s.tx == wire.TxIdle && !s.link.bound // or the change may be the client's own
-	if !nothingRan || !s.asciiSafe || s.isRewritten(st) || len(now) < len(then) || !prepared.SameResult(then, now[:len(then)]) {
+	nothingRan := s.statements.IsNew(st) && s.tx == wire.TxIdle && !s.link.work.bound // or the change may be the client's own
+	if !nothingRan || !s.env.asciiSafe || s.isRewritten(st) || len(now) < len(then) || !prepared.SameResult(then, now[:len(then)]) {
 		return false
 	}
 	var columns []string
 	for _, f := range then {
 		columns = append(columns, f.Name)
 	}
-	sql := sqltext.SpellOutStar(st.SQL, s.dialect, columns)
+	sql := sqltext.SpellOutStar(st.SQL, s.env.dialect, columns)
 	if sql != nil {
 		s.parseAgain(name, st, sql, prepared.StandIn, nil)
 	}
