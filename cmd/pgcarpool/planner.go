@@ -8,6 +8,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -18,8 +19,8 @@ type asClient struct {
 	Set map[string]string `mapsep:"none" placeholder:"NAME=VALUE" help:"A setting of the client's session, such as search_path or role. May be repeated."`
 }
 
-func (cmd *asClient) settings() backend.Settings {
-	settings := backend.Settings{}.With("client_encoding", "UTF8")
+func (cmd *asClient) settings() settings.Set {
+	settings := settings.Set{}.With("client_encoding", "UTF8")
 	for name, value := range cmd.Set {
 		settings = settings.With(name, value)
 	}

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // All times here are the model's.
@@ -203,7 +203,7 @@ func TestCrowdBehindOneLock(t *testing.T) {
 
 // Each set of settings has queues of its own, which meet the locked table by themselves. Each may wait for it in full once.
 func TestManySettingsOnALockedTableLeaveTheFlushBackendsFree(t *testing.T) {
-	const settings, timeout = 200, 20 * time.Second
+	const variants, timeout = 200, 20 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		d, free := newDatabase(1, 4), time.Now().Add(timeout*3/4)
 		d.tableLocked = func(int) bool { return time.Now().Before(free) }
@@ -212,10 +212,10 @@ func TestManySettingsOnALockedTableLeaveTheFlushBackendsFree(t *testing.T) {
 			wg     sync.WaitGroup
 			failed atomic.Int64
 		)
-		for n := 1; n <= settings; n++ {
+		for n := 1; n <= variants; n++ {
 			c := newModelClient(e)
 			in := c.scopes.plain.Value()
-			c.SetSession(in.login, backend.Settings{}.With("work_mem", strconv.Itoa(1000+n)), in.dialect)
+			c.SetSession(in.login, settings.Set{}.With("work_mem", strconv.Itoa(1000+n)), in.dialect)
 			d.plan(t, c)
 			wg.Go(func() {
 				if !c.insertNumber(n, timeout).succeeded() {
@@ -224,9 +224,9 @@ func TestManySettingsOnALockedTableLeaveTheFlushBackendsFree(t *testing.T) {
 			})
 		}
 		if wg.Wait(); failed.Load() > 0 {
-			t.Errorf("%d of %d rows failed, although the lock ended well within their timeout", failed.Load(), settings)
+			t.Errorf("%d of %d rows failed, although the lock ended well within their timeout", failed.Load(), variants)
 		}
-		if each := d.lockedOut / settings; each > 2*e.config.Limits.LockWait {
+		if each := d.lockedOut / variants; each > 2*e.config.Limits.LockWait {
 			t.Errorf("the flushes of each set of settings have waited for %v", each)
 		}
 		time.Sleep(time.Minute) // for the timers that are left

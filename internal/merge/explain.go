@@ -11,6 +11,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -24,7 +25,7 @@ type Explanation struct {
 }
 
 // Explain plans sql for a login and its settings. It writes nothing to the database.
-func (e *Engine) Explain(ctx context.Context, login backend.Login, settings backend.Settings, sql string) (x Explanation, err error) {
+func (e *Engine) Explain(ctx context.Context, login backend.Login, settings settings.Set, sql string) (x Explanation, err error) {
 	profile, err := e.pool.Profile(ctx, login, settings)
 	if err != nil {
 		return x, err

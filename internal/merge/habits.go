@@ -5,7 +5,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 )
 
 // habits are settings that drivers make on every connection, with the values that hardly differ from the server's default.
@@ -16,7 +16,7 @@ var habits = map[string][]string{"extra_float_digits": {"1", "2", "3"}, "client_
 const habitsHoldSQL = `pg_catalog.textregexeq(pg_catalog.textcat(pg_catalog.current_setting('extra_float_digits'),
   pg_catalog.current_setting('client_min_messages')), '^[123](?:notice|warning)$')`
 
-func withoutHabits(settings backend.Settings) backend.Settings {
+func withoutHabits(settings settings.Set) settings.Set {
 	for name, alike := range habits {
 		if value, _ := settings.Get(name); slices.Contains(alike, value) {
 			settings = settings.Without(name)

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 )
 
 // Limits are the times after which merging takes the server to be slow or blocked, and merges less. None changes an answer.
@@ -34,7 +34,7 @@ func (l Limits) validate() error {
 }
 
 // settings are those by which the server holds a flush to the limits.
-func (l Limits) settings() []backend.Param {
+func (l Limits) settings() []settings.Param {
 	text := func(d time.Duration) string { return strconv.FormatInt(d.Milliseconds(), 10) + "ms" }
-	return []backend.Param{{Name: "lock_timeout", Value: text(l.LockWait)}, {Name: "statement_timeout", Value: text(l.Statement)}}
+	return []settings.Param{{Name: "lock_timeout", Value: text(l.LockWait)}, {Name: "statement_timeout", Value: text(l.Statement)}}
 }

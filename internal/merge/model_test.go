@@ -19,6 +19,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -360,7 +361,7 @@ func (modelSession) Kick() bool { return false }
 
 func newModelClient(e *Engine) *Client {
 	c := e.NewClient(modelSession{})
-	c.SetSession(backend.Login{Database: "d", User: "u"}, backend.Settings{}, sqltext.Dialect{StandardStrings: true, UTF8: true})
+	c.SetSession(backend.Login{Database: "d", User: "u"}, settings.Set{}, sqltext.Dialect{StandardStrings: true, UTF8: true})
 	return c
 }
 

@@ -5,6 +5,7 @@ import (
 	"unique"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -12,7 +13,7 @@ import (
 // scope is all of a session that can change what a statement means.
 type scope struct {
 	login    backend.Login
-	settings backend.Settings // those of its flushes
+	settings settings.Set // those of its flushes
 	dialect  sqltext.Dialect
 	pathless bool // it stands for any search_path
 }
@@ -61,37 +62,37 @@ var inertSettings = []string{
 }
 
 // flushSettings replace the client's own on a flush.
-var flushSettings = []backend.Param{
+var flushSettings = []settings.Param{
 	{Name: "plan_cache_mode", Value: "force_generic_plan"},
 	{Name: "jit", Value: "off"},
 	{Name: "enable_seqscan", Value: "off"}, // a plan made while a parent table is small must last
 }
 
-func newScopes(login backend.Login, settings backend.Settings, dialect sqltext.Dialect, limits Limits) scopes {
+func newScopes(login backend.Login, values settings.Set, dialect sqltext.Dialect, limits Limits) scopes {
 	// No merged statement resets a setting, so clients with different startup parameters can share a flush's backend.
-	var given backend.Settings
+	var given settings.Set
 	login.Startup, given = login.Startup.Split(backend.Movable)
-	settings = given.Overlay(settings)
+	values = given.Overlay(values)
 
 	var s scopes
-	s.path, _ = settings.Get("search_path")
+	s.path, _ = values.Get("search_path")
 	s.schemas = parsePath(s.path)
-	zone, _ := settings.Get("TimeZone")
+	zone, _ := values.Get("TimeZone")
 	s.utc = zone == "UTC" || zone == "Etc/UTC"
-	s.planMode, _ = settings.Get("plan_cache_mode")
+	s.planMode, _ = values.Get("plan_cache_mode")
 	for _, name := range inertSettings {
-		settings = settings.Without(name)
+		values = values.Without(name)
 	}
-	settings = settings.WithAll(flushSettings...).WithAll(limits.settings()...)
-	s.custom = unique.Make(scope{login: login, settings: settings, dialect: dialect})
-	for name, value := range settings.All() {
-		if backend.IsCustom(name) {
+	values = values.WithAll(flushSettings...).WithAll(limits.settings()...)
+	s.custom = unique.Make(scope{login: login, settings: values, dialect: dialect})
+	for name, value := range values.All() {
+		if settings.IsCustom(name) {
 			s.compiles = s.compiles || strings.HasPrefix(name, "plpgsql.")
 			s.customBytes += len(name) + len(value)
-			settings = settings.Without(name)
+			values = values.Without(name)
 		}
 	}
-	s.habitual = unique.Make(scope{login: login, settings: settings, dialect: dialect})
-	s.plain = unique.Make(scope{login: login, settings: withoutHabits(settings), dialect: dialect})
+	s.habitual = unique.Make(scope{login: login, settings: values, dialect: dialect})
+	s.plain = unique.Make(scope{login: login, settings: withoutHabits(values), dialect: dialect})
 	return s
 }

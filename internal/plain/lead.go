@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // LeadingCustoms has an entry for each of the first commands of a text that only begin a transaction or make settings. It is
@@ -35,14 +35,14 @@ func customsMadeBy(c cursor) (names []string, ok bool) {
 		if !c.next().is(".") {
 			c.takeAny("local", "session")
 		}
-		if name := settingName(&c); backend.IsCustom(name) && c.is("=", "to") {
+		if name := settingName(&c); settings.IsCustom(name) && c.is("=", "to") {
 			return []string{name}, true
 		}
 		return nil, !c.is("from")
 	case c.take("select"):
 		all := setConfigs(c, nil)
 		for _, name := range all {
-			if names = append(names, name); !backend.IsCustom(name) {
+			if names = append(names, name); !settings.IsCustom(name) {
 				names = nil // it may fail when those have been made
 			}
 		}
@@ -62,7 +62,7 @@ func setConfigs(c cursor, variables []string) (names []string) {
 		if first := c.next().tok; first.Kind == sqltext.String {
 			name, _ = c.lexer.StringValue(first)
 		}
-		if names = append(names, backend.FoldName(name)); !c.takeSimpleArguments(variables) {
+		if names = append(names, settings.FoldName(name)); !c.takeSimpleArguments(variables) {
 			return nil
 		}
 	}
@@ -118,7 +118,7 @@ func (f *function) onlyMakes() (names []string) {
 	}
 	for c.take(verb) {
 		made := setConfigs(c.takeStatement(), f.Names)
-		if made == nil || slices.ContainsFunc(made, func(name string) bool { return !backend.IsCustom(name) }) {
+		if made == nil || slices.ContainsFunc(made, func(name string) bool { return !settings.IsCustom(name) }) {
 			return nil
 		}
 		names = append(names, made...)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 )
 
 // listedName matches the start of a search path or a regclass text. Those are not SQL: they have no comments, escapes or keywords.
@@ -18,7 +18,7 @@ func splitNames(text, separator string) (names []string, ok bool) {
 		if match == nil || hasHole(match[0]) || len(names) == maxNames {
 			return nil, false
 		}
-		names, text = append(names, strings.ReplaceAll(match[1], `""`, `"`)+backend.FoldName(match[2])), text[len(match[0]):]
+		names, text = append(names, strings.ReplaceAll(match[1], `""`, `"`)+settings.FoldName(match[2])), text[len(match[0]):]
 	}
 	return names, text == ""
 }

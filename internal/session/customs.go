@@ -3,23 +3,23 @@ package session
 import (
 	"slices"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // A backend never forgets the name of a custom setting. So it suits a client that lacks the name only if that is sure to
 // make it before anything can read it.
 
 // isNewCustom reports whether a name is that of a custom setting which the client has not had.
-func (e *environment) isNewCustom(name string) bool { return backend.IsCustom(name) && !e.knows(name) }
+func (e *environment) isNewCustom(name string) bool { return settings.IsCustom(name) && !e.knows(name) }
 
 var foreignSetting = &plain.Verdict{Level: plain.Owner, Cause: plain.Cause{Object: "the session", Why: "has a setting with a name beyond ASCII, in an encoding other than UTF8"}}
 
 // noteForeignNames is for a client that has left UTF8, in which its settings' names were proved and are kept.
 func (s *session) noteForeignNames() {
 	l := s.link
-	if backend.FindParam(l.conn.Params(), "client_encoding") == "UTF8" {
+	if settings.FindParam(l.conn.Params(), "client_encoding") == "UTF8" {
 		return
 	}
 	names := slices.Concat(l.work.reach.Settings, l.work.reach.Locals)
@@ -35,7 +35,7 @@ func (s *session) noteForeignNames() {
 type presumed [][]string
 
 // presume returns the settings by which a request asks for a backend, given the verdict on its first statement.
-func (s *session) presume(n need, first *plain.Verdict) (want backend.Settings, p presumed) {
+func (s *session) presume(n need, first *plain.Verdict) (want settings.Set, p presumed) {
 	want = s.env.settings
 	makes := slices.ContainsFunc(first.Settings, s.env.isNewCustom) || slices.ContainsFunc(first.Locals, s.env.isNewCustom)
 	if !makes || n.overtaken {
@@ -66,11 +66,11 @@ func (p presumed) advance() presumed {
 }
 
 // withdraw returns the settings that were read back, less the names that are there only by another client's doing.
-func (p presumed) withdraw(settings backend.Settings) backend.Settings {
+func (p presumed) withdraw(values settings.Set) settings.Set {
 	for _, name := range slices.Concat(p...) {
-		if value, _ := settings.Get(name); value == backend.Unset || value == "" {
-			settings = settings.Without(name)
+		if value, _ := values.Get(name); value == settings.Unset || value == "" {
+			values = values.Without(name)
 		}
 	}
-	return settings
+	return values
 }

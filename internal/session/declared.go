@@ -7,8 +7,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // The server tests the right to the schema of a variable's type only when it compiles the function. So that serves another
@@ -72,7 +72,7 @@ func (s *session) noteDeclared(kept *compiled, v *plain.Verdict) {
 	role, _ := s.env.settings.Get("role")
 	user, _ := s.env.settings.Get("session_authorization")
 	for _, name := range slices.Concat([]string{s.client.Login.User, s.link.defaultRole, role, user}, v.Roles, s.link.work.reach.Roles) {
-		if name != "" && name != plain.Unknown && name != backend.Unset && !slices.Contains(kept.roles, name) {
+		if name != "" && name != plain.Unknown && name != settings.Unset && !slices.Contains(kept.roles, name) {
 			kept.roles = append(kept.roles, name)
 		}
 	}

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // The server reads a statement's literals anew, under the present settings, once its plan has ended. It may do so at any use,
@@ -160,7 +160,7 @@ func (s *session) askOutdated(ask catalog.Ask, relations []uint32, horizon strin
 // movedSchemas returns the names that one lookup may search, and the other does not.
 func (s *session) movedSchemas(a, b prepared.Lookup) []string {
 	searched := func(in prepared.Lookup) []string {
-		user := backend.RoleName(cmp.Or(in.Role, in.User, s.client.Login.User))
+		user := settings.RoleName(cmp.Or(in.Role, in.User, s.client.Login.User))
 		names := append(strings.Split(in.Local, ","), user)
 		if in.Reset {
 			names = append(names, plain.SchemasIn(s.link.defaultPath)...)

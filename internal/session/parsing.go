@@ -4,12 +4,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // A statement's literals keep the meaning that they had at its Parse, so it remembers the settings of that moment.
@@ -26,17 +26,17 @@ const (
 
 // deriveParsing takes s.parsing from what has been reported and probed.
 func (s *session) deriveParsing() {
-	parsing := make([]backend.Param, 0, 10)
+	parsing := make([]settings.Param, 0, 10)
 	reported, unreported := classify.ParsingSettings()
 	for _, name := range reported {
-		parsing = append(parsing, backend.Param{Name: name, Value: s.param(name)})
+		parsing = append(parsing, settings.Param{Name: name, Value: s.param(name)})
 	}
 	for _, name := range unreported {
 		if value, ok := s.env.settings.Get(name); ok {
-			parsing = append(parsing, backend.Param{Name: name, Value: value})
+			parsing = append(parsing, settings.Param{Name: name, Value: value})
 		}
 	}
-	s.env.parsing = backend.Settings{}.WithAll(parsing...)
+	s.env.parsing = settings.Set{}.WithAll(parsing...)
 }
 
 // noteAdjusts records whether a statement may change how later ones are read. So may the end of its transaction.
@@ -127,9 +127,9 @@ func (s *session) asBefore(st *prepared.Statement) (restore func()) {
 }
 
 // adjustingSQL returns a statement that goes from one set of settings to another until the transaction ends.
-func adjustingSQL(from, to backend.Settings) string {
+func adjustingSQL(from, to settings.Set) string {
 	var calls []string
-	for _, side := range []backend.Settings{from, to} {
+	for _, side := range []settings.Set{from, to} {
 		for name := range side.All() {
 			old, _ := from.Get(name)
 			literal := "NULL"

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -161,16 +162,16 @@ func parseStartup(version uint32, body []byte) (*startup, error) {
 // The server applies a setting as often as it is given, in order and after the options. So each but the last joins those.
 func parseParams(text string) (map[string]string, error) {
 	params, spellings := map[string]string{}, map[string]string{}
-	var repeated []backend.Param
+	var repeated []settings.Param
 	for text != "\x00" {
 		name, rest, _ := strings.Cut(text, "\x00")
 		value, rest, ok := strings.Cut(rest, "\x00")
 		if !ok || name == "" {
 			return nil, violation("invalid startup packet layout: expected terminator as last byte")
 		}
-		if folded := backend.FoldName(name); isSetting(name) {
+		if folded := settings.FoldName(name); isSetting(name) {
 			if earlier, given := spellings[folded]; given {
-				repeated = append(repeated, backend.Param{Name: earlier, Value: params[earlier]})
+				repeated = append(repeated, settings.Param{Name: earlier, Value: params[earlier]})
 				delete(params, earlier)
 			}
 			spellings[folded] = name

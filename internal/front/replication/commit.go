@@ -6,10 +6,10 @@ import (
 	"errors"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
 
@@ -54,7 +54,7 @@ func (l *logical) secureCommit() error {
 // secure waits for a barrier. Without one, the client cannot be told of its success.
 func (l *logical) secure() error {
 	read := false
-	if l.barrier.Secure(l.staying, l.conn, barrier.Doubt{Ticket: l.ticket, Applies: l.conn.Applies(backend.Settings{}), Spared: func() bool { read = l.onlyRead(); return read }}) != nil {
+	if l.barrier.Secure(l.staying, l.conn, barrier.Doubt{Ticket: l.ticket, Applies: l.conn.Applies(settings.Set{}), Spared: func() bool { read = l.onlyRead(); return read }}) != nil {
 		return l.tellUncertain()
 	}
 	l.dirty = l.dirty || !read

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -19,10 +20,10 @@ type Adviser struct {
 	Upstream *backend.Upstream
 	Pool     *pool.Pool
 	Engine   *merge.Engine
-	Settings backend.Settings // that clients are taken to have
-	Vouched  []string         // plain-functions
-	Top      int              // how many statements are judged
-	Watch    time.Duration    // for how long sessions are sampled
+	Settings settings.Set  // that clients are taken to have
+	Vouched  []string      // plain-functions
+	Top      int           // how many statements are judged
+	Watch    time.Duration // for how long sessions are sampled
 }
 
 // Run reads the statistics and judges the costliest statements.

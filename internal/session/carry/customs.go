@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 //go:embed customs.sql
@@ -63,8 +63,8 @@ func (c *Customs) Names(ask catalog.Ask, since plain.Moment) ([]string, error) {
 
 func (c *Customs) add(name string) {
 	notOfName := func(r rune) bool { return r != '.' && r != '_' && (r < 'a' || r > 'z') && (r < '0' || r > '9') }
-	name = backend.FoldName(name)
-	if backend.IsCustom(name) && !strings.ContainsFunc(name, notOfName) && len(c.names) < maxCustoms && !slices.Contains(c.names, name) {
+	name = settings.FoldName(name)
+	if settings.IsCustom(name) && !strings.ContainsFunc(name, notOfName) && len(c.names) < maxCustoms && !slices.Contains(c.names, name) {
 		c.names = append(slices.Clip(c.names), name)
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // server stands in for a backend. It is dirty from a client's message until a later check has passed, or all of a scrub has run.
@@ -79,7 +79,7 @@ func TestOnlyAScrubbedBackendIsReleased(t *testing.T) {
 				l.Keep()
 			case 4:
 				if s.queued == 0 {
-					l.Scrub(Depth(random.IntN(2)), backend.Settings{}, s)
+					l.Scrub(Depth(random.IntN(2)), settings.Set{}, s)
 				}
 			case 5:
 				if s.queued > 0 {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
@@ -18,7 +19,7 @@ const pidLen = 4
 // connect returns a backend that has answered. An idle one may have gone unnoticed.
 func (f *feed) connect(ctx context.Context, login backend.Login) (*pool.Lease, error) {
 	// The role's own settings must not end or hold up a backend that others share.
-	settings := backend.Settings{}.With("application_name", "pgcarpool listen").With("client_encoding", Unconverted).
+	settings := settings.Set{}.With("application_name", "pgcarpool listen").With("client_encoding", Unconverted).
 		With("idle_session_timeout", "0").With("statement_timeout", "0").With("exit_on_error", "off").
 		With("default_transaction_deferrable", "off")
 	for began := time.Now(); ; {

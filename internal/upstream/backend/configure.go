@@ -3,24 +3,17 @@ package backend
 import (
 	"context"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
-// The settings whose order matters.
-const (
-	settingEncoding      = "client_encoding"
-	settingTimeout       = "statement_timeout"
-	settingAuthorization = "session_authorization"
-	settingRole          = "role"
-)
-
 // Settings returns what c has been given since its login.
-func (c *Conn) Settings() Settings { return c.settings }
+func (c *Conn) Settings() settings.Set { return c.settings }
 
 // HasOtherRole reports whether those may have changed its role.
 func (c *Conn) HasOtherRole() bool {
-	_, role := c.settings.Get(settingRole)
-	_, user := c.settings.Get(settingAuthorization)
+	_, role := c.settings.Get(settings.Role)
+	_, user := c.settings.Get(settings.SessionAuthorization)
 	return role || user
 }
 
@@ -31,18 +24,18 @@ func (c *Conn) HasIdleSetting() bool {
 }
 
 // Adopt records the settings that a client's own statements left on c.
-func (c *Conn) Adopt(s Settings) {
+func (c *Conn) Adopt(s settings.Set) {
 	if s != c.settings {
 		c.settings = s
 		c.noteCustom(s)
 	}
 }
 
-func (c *Conn) noteCustom(s Settings) {
-	var added []Param
+func (c *Conn) noteCustom(s settings.Set) {
+	var added []settings.Param
 	for name := range s.Outside(c.custom) {
-		if IsCustom(name) && !c.StartedWith(name) {
-			added = append(added, Param{Name: name})
+		if settings.IsCustom(name) && !c.StartedWith(name) {
+			added = append(added, settings.Param{Name: name})
 		}
 	}
 	if len(added) > 0 {
@@ -59,7 +52,7 @@ func (c *Conn) StartedWith(name string) bool {
 
 // Suits reports whether c can be made to look like a new session with want. A
 // custom setting cannot be removed: once set, it reads as empty, not as NULL.
-func (c *Conn) Suits(want Settings) bool {
+func (c *Conn) Suits(want settings.Set) bool {
 	for range c.custom.Outside(want) {
 		return false
 	}
@@ -67,14 +60,14 @@ func (c *Conn) Suits(want Settings) bool {
 }
 
 // Fitting returns want with the custom settings that c has had, so that c Suits it.
-func (c *Conn) Fitting(want Settings) Settings { return c.custom.Overlay(want) }
+func (c *Conn) Fitting(want settings.Set) settings.Set { return c.custom.Overlay(want) }
 
 // Customs returns how many custom settings c has ever had.
 func (c *Conn) Customs() int { return c.customs }
 
 // Configure gives an idle backend the wanted settings, all or none. It
 // overwrites the unnamed statement, unless there is nothing to change.
-func (c *Conn) Configure(ctx context.Context, want Settings) error {
+func (c *Conn) Configure(ctx context.Context, want settings.Set) error {
 	if want == c.settings {
 		return nil
 	}
@@ -103,7 +96,7 @@ func (c *Conn) insist(request []byte) (rows [][]string, err error) {
 
 // configuring returns the messages that take c to the wanted settings in one transaction. Undoing the old ones
 // one by one would need the right to make them, which the login may not have.
-func (c *Conn) configuring(want Settings) []byte {
+func (c *Conn) configuring(want settings.Set) []byte {
 	var dst []byte
 	run := func(sql string) { dst = appendRun(wire.AppendParse(dst, "", sql, nil)) }
 	if c.MayDefer() {
@@ -114,7 +107,7 @@ func (c *Conn) configuring(want Settings) []byte {
 	run("RESET ALL")
 	parsed := ""
 	for name, value := range want.Overlay(c.fixed).InOrder() {
-		sql, args := Assignment(name, value)
+		sql, args := settings.Assignment(name, value)
 		if sql != parsed {
 			dst, parsed = wire.AppendParse(dst, "", sql, nil), sql
 		}

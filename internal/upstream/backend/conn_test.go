@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/test/harness"
@@ -25,7 +26,7 @@ func dial(t *testing.T, pg *harness.Postgres, kind backend.Kind) *backend.Conn {
 	return conn
 }
 
-func settings(text string) (s backend.Settings) {
+func settingsIn(text string) (s settings.Set) {
 	for pair := range strings.FieldsSeq(text) {
 		name, value, _ := strings.Cut(pair, "=")
 		s = s.With(name, value)
@@ -56,8 +57,8 @@ func TestConfigureFromAnySettingsToAnyOther(t *testing.T) {
 		}
 		for from := range cases {
 			for to, want := range cases {
-				harness.Must(t, conn.Configure(t.Context(), settings(from)))
-				harness.Must(t, conn.Configure(t.Context(), settings(to)))
+				harness.Must(t, conn.Configure(t.Context(), settingsIn(from)))
+				harness.Must(t, conn.Configure(t.Context(), settingsIn(to)))
 				if got := show(t, conn, sql); got != want {
 					t.Errorf("from %q to %q: got %s, want %s", from, to, got, want)
 				}
@@ -74,8 +75,8 @@ func TestConfigureLeavesARoleThatMayNotSetConfig(t *testing.T) {
 		conn, err := upstream.Dial(t.Context(), upstream.Own(), backend.General)
 		harness.Must(t, err)
 		defer conn.Quit()
-		harness.Must(t, conn.Configure(t.Context(), settings("role=pg_monitor")))
-		harness.Must(t, conn.Configure(t.Context(), settings("work_mem=5MB")))
+		harness.Must(t, conn.Configure(t.Context(), settingsIn("role=pg_monitor")))
+		harness.Must(t, conn.Configure(t.Context(), settingsIn("work_mem=5MB")))
 		if got := show(t, conn, "SELECT current_user, current_setting('work_mem')"); got != "[postgres 5MB]" {
 			t.Errorf("got %s", got)
 		}
@@ -84,9 +85,9 @@ func TestConfigureLeavesARoleThatMayNotSetConfig(t *testing.T) {
 
 func TestRefusedConfigureChangesNothing(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-		conn, good := dial(t, pg, backend.General), settings("timezone=Asia/Tokyo")
+		conn, good := dial(t, pg, backend.General), settingsIn("timezone=Asia/Tokyo")
 		harness.Must(t, conn.Configure(t.Context(), good))
-		if conn.Configure(t.Context(), settings("app.x=1 timezone=UTC work_mem=lots")) == nil {
+		if conn.Configure(t.Context(), settingsIn("app.x=1 timezone=UTC work_mem=lots")) == nil {
 			t.Fatal("a bad value was accepted")
 		}
 		if got := show(t, conn, "SHOW timezone"); got != "[Asia/Tokyo]" || conn.Param("TimeZone") != "Asia/Tokyo" || conn.Settings() != good {
@@ -103,8 +104,8 @@ func TestFlushBackendKeepsItsTransactionLimit(t *testing.T) {
 		conn, want := dial(t, pg, backend.Flushing), "[] 0s"
 		if pg.Install.Major >= 17 {
 			want = "[0] 5s"
-			harness.Must(t, conn.Configure(t.Context(), settings("transaction_timeout=1h")))
-			harness.Must(t, conn.Configure(t.Context(), settings("")))
+			harness.Must(t, conn.Configure(t.Context(), settingsIn("transaction_timeout=1h")))
+			harness.Must(t, conn.Configure(t.Context(), settingsIn("")))
 		}
 		if got := fmt.Sprint(show(t, conn, "SELECT current_setting('transaction_timeout', true)"), " ", conn.TransactionLimit()); got != want {
 			t.Errorf("got %s, want %s", got, want)

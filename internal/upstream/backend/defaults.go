@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 )
 
 // Defaults is what a login started with at one time: its role, and what ALTER ROLE and ALTER DATABASE had set.
@@ -17,15 +19,15 @@ type Defaults struct {
 	system    string // the cluster's identifier, or ""
 	rewinds   uint64 // how often the node had seen it lose commits
 	superuser bool
-	set       Settings // by ALTER ROLE and ALTER DATABASE
-	strays    bool     // the backend that has read them had started with more
+	set       settings.Set // by ALTER ROLE and ALTER DATABASE
+	strays    bool         // the backend that has read them had started with more
 	values    atomic.Pointer[values]
 }
 
 // values is what a backend had in effect at its start.
 type values struct {
-	settable  Settings // all that a later backend is given, if their defaults change
-	protected Settings // those of them, and of extensions' settings, that not every user may set
+	settable  settings.Set // all that a later backend is given, if their defaults change
+	protected settings.Set // those of them, and of extensions' settings, that not every user may set
 }
 
 // valuesSQL returns the rows for readValues. It costs a millisecond, so only Internal backends run it. Two settings decide
@@ -38,7 +40,7 @@ WHERE settable OR name LIKE '%.%' ORDER BY pg_catalog.lower(name) COLLATE "C"`
 func readValues(rows [][]string) *values {
 	var settable, protected strings.Builder
 	for _, row := range rows {
-		pair := FoldName(row[0]) + "\x00" + row[1] + "\x00"
+		pair := settings.FoldName(row[0]) + "\x00" + row[1] + "\x00"
 		if row[2] == "t" {
 			settable.WriteString(pair)
 		}
@@ -46,7 +48,7 @@ func readValues(rows [][]string) *values {
 			protected.WriteString(pair)
 		}
 	}
-	return &values{settingsOf(settable.String()), settingsOf(protected.String())}
+	return &values{settings.FromPairs(settable.String()), settings.FromPairs(protected.String())}
 }
 
 // Same reports whether backends with d and with other start alike.
@@ -95,7 +97,7 @@ func (d *Defaults) Identity() string {
 }
 
 // AnyoneMaySet reports whether the settings are known to need no right.
-func (d *Defaults) AnyoneMaySet(settings Settings) bool {
+func (d *Defaults) AnyoneMaySet(settings settings.Set) bool {
 	v := cmp.Or(d.values.Load(), &values{})
 	for name := range settings.All() {
 		_, protected := v.protected.Get(name)
@@ -114,7 +116,7 @@ func (d *Defaults) TakesAnyValue(name string) bool {
 		return false
 	}
 	v, prefix := d.values.Load(), name[:strings.Index(name, ".")+1]
-	for _, defined := range []Settings{v.settable, v.protected} {
+	for _, defined := range []settings.Set{v.settable, v.protected} {
 		for other := range defined.All() {
 			if strings.HasPrefix(other, prefix) {
 				return false
@@ -171,12 +173,12 @@ const settingReadOnly = "default_transaction_read_only"
 
 // Restoring returns the startup parameters that make a login start with d, though its defaults are now current.
 // RESET then returns to d too. A setting that the role may not make cannot be restored.
-func (d *Defaults) Restoring(current *Defaults) (params Settings) {
+func (d *Defaults) Restoring(current *Defaults) (params settings.Set) {
 	if d == nil || current == nil || d.set == current.set {
-		return Settings{}
+		return settings.Set{}
 	}
 	was := cmp.Or(d.values.Load(), &values{})
-	for _, side := range []Settings{d.set, current.set} {
+	for _, side := range []settings.Set{d.set, current.set} {
 		for name := range side.All() {
 			old, wasSet := d.set.Get(name)
 			now, set := current.set.Get(name)
@@ -188,9 +190,9 @@ func (d *Defaults) Restoring(current *Defaults) (params Settings) {
 			case settable && keepsVital(name, value, now): // which the role may not be allowed to say
 			case settable:
 				params = params.With(name, value)
-			case name == settingRole:
+			case name == settings.Role:
 				params = params.With(name, cmp.Or(old, "none"))
-			case IsCustom(name) && !protected:
+			case settings.IsCustom(name) && !protected:
 				params = params.With(name, old)
 			}
 		}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 )
 
 // Clients' backends log in with a durable synchronous_commit. That outranks the role, the database, a reload and RESET ALL.
@@ -31,7 +33,7 @@ func readCommitSettings(columns []string) commitSettings {
 }
 
 func hidesWarnings(messages string) bool {
-	return slices.Contains([]string{"error", "fatal", "panic"}, FoldName(messages))
+	return slices.Contains([]string{"error", "fatal", "panic"}, settings.FoldName(messages))
 }
 
 // durableLevel returns the least durable level that is as strict as the given one.
@@ -47,10 +49,10 @@ func IsDurable(level string) bool { return level == durableLevel(level) }
 
 // dialDurably logs in by dial, with a level among the parameters. A backend cannot see the default that it overrides,
 // unless its role or database has it. So the server's is taken from an Own backend, and a wrong guess costs a second login.
-func (u *Upstream) dialDurably(login Login, kind Kind, params Settings, dial func(Settings) (*Conn, error)) (*Conn, error) {
+func (u *Upstream) dialDurably(login Login, kind Kind, params settings.Set, dial func(settings.Set) (*Conn, error)) (*Conn, error) {
 	others := startupParams(u.target.Load(), login, params, 0)
 	_, given := startupOf(others).Settings().Get(settingLevel)
-	if kind == Own || given || strings.Contains(FoldName(others[paramOptions]), "synchronous") {
+	if kind == Own || given || strings.Contains(settings.FoldName(others[paramOptions]), "synchronous") {
 		c, err := dial(params)
 		if err != nil {
 			return nil, err
@@ -93,7 +95,7 @@ func (c *Conn) CommitsDurably() bool {
 }
 
 // Applies reports whether a commit on c waits until a standby shows it, unless a statement lowers its level.
-func (c *Conn) Applies(session Settings) bool {
+func (c *Conn) Applies(session settings.Set) bool {
 	level, _ := session.Get(settingLevel)
 	return durableLevel(cmp.Or(level, c.atLogin.level)) == RemoteApply
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
@@ -19,7 +20,7 @@ import (
 var socketCheck = map[string]string{"client_connection_check_interval": "1s"}
 
 // startupParams returns those of any backend. They are what RESET returns to, so no client undoes them by accident.
-func startupParams(t *target, login Login, further Settings, silence time.Duration) map[string]string {
+func startupParams(t *target, login Login, further settings.Set, silence time.Duration) map[string]string {
 	params := maps.Collect(further.All())
 	maps.Copy(params, silenceParams(silence))
 	maps.Copy(params, socketCheck)
@@ -27,7 +28,7 @@ func startupParams(t *target, login Login, further Settings, silence time.Durati
 		params[settingReadOnly] = "on"
 	}
 	for name, value := range t.params {
-		delete(params, FoldName(name))
+		delete(params, settings.FoldName(name))
 		params[name] = value
 	}
 	params = login.Startup.over(params)

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 )
 
 // Run identifies a server from its start or recovery to its next crash.
@@ -27,7 +29,7 @@ func (c *Conn) Witnesses(run Run, at time.Time) bool {
 func (u *Upstream) DialBeside(ctx context.Context, other *Conn) (*Conn, error) {
 	alone := *u.target.Load()
 	alone.hosts = []host{other.host}
-	c, err := u.dialHost(ctx, &alone, other.host, alone.own, Own, Settings{})
+	c, err := u.dialHost(ctx, &alone, other.host, alone.own, Own, settings.Set{})
 	if err != nil {
 		return nil, err
 	}

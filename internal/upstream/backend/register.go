@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/conninfo"
 )
 
@@ -139,7 +140,7 @@ func (u *Upstream) Reassert() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), u.config.ConnectTimeout)
 	defer cancel()
-	c, err := u.dialHost(ctx, t, h, t.own, Own, Settings{})
+	c, err := u.dialHost(ctx, t, h, t.own, Own, settings.Set{})
 	if err != nil {
 		return
 	}

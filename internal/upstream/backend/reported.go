@@ -1,29 +1,20 @@
 package backend
 
-import "slices"
+import (
+	"slices"
 
-// Param is the content of a ParameterStatus.
-type Param struct{ Name, Value string }
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+)
 
 // Param returns the value that the server last reported under a name, in the server's spelling.
-func (c *Conn) Param(name string) string { return FindParam(c.params, name) }
+func (c *Conn) Param(name string) string { return settings.FindParam(c.params, name) }
 
 // Params returns all reported values, in the order of their first report.
-func (c *Conn) Params() []Param { return slices.Clone(c.params) }
+func (c *Conn) Params() []settings.Param { return slices.Clone(c.params) }
 
 // Reports reports whether the server's last word on each of the parameters is the given one.
-func (c *Conn) Reports(told []Param) bool {
-	return slices.Equal(c.params, told) || !slices.ContainsFunc(c.params, func(p Param) bool { return FindParam(told, p.Name) != p.Value })
-}
-
-// FindParam returns the value of a name, or "".
-func FindParam(params []Param, name string) string {
-	for _, p := range params {
-		if p.Name == name {
-			return p.Value
-		}
-	}
-	return ""
+func (c *Conn) Reports(told []settings.Param) bool {
+	return slices.Equal(c.params, told) || !slices.ContainsFunc(c.params, func(p settings.Param) bool { return settings.FindParam(told, p.Name) != p.Value })
 }
 
 // textSettings decide how text is read and written, as does the encoding.
@@ -54,12 +45,12 @@ func (f Followed) Names() (names []string) {
 
 // AsReported returns settings with the values that a client has been told, of all that decide how text is read
 // and written. A backend that is given them keeps them when the server reloads its configuration.
-func AsReported(settings Settings, told []Param) Settings {
-	reported := make([]Param, 0, 8)
+func AsReported(values settings.Set, told []settings.Param) settings.Set {
+	reported := make([]settings.Param, 0, 8)
 	for _, p := range told {
-		if p.Name == settingEncoding || slices.Contains(textSettings, p.Name) {
+		if p.Name == settings.ClientEncoding || slices.Contains(textSettings, p.Name) {
 			reported = append(reported, p)
 		}
 	}
-	return settings.WithAll(reported...)
+	return values.WithAll(reported...)
 }

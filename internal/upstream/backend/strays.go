@@ -3,6 +3,8 @@ package backend
 import (
 	"slices"
 	"strings"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 )
 
 // A role's first default may come and go during a login, which leaves nothing in the catalog. But the backend knows where
@@ -17,8 +19,8 @@ pg_catalog.set_config('role', NULL, true)`
 // noteStrays takes the row of startedWithSQL.
 func (d *Defaults) noteStrays(row []string, startup Startup) {
 	names := strings.Fields(row[0])
-	if _, given := startup.Settings().Get(settingRole); row[1] != "none" && !given && !startup.HasSwitches() {
-		names = append(names, settingRole)
+	if _, given := startup.Settings().Get(settings.Role); row[1] != "none" && !given && !startup.HasSwitches() {
+		names = append(names, settings.Role)
 	}
 	d.strays = slices.ContainsFunc(names, func(name string) bool {
 		_, set := d.set.Get(name)

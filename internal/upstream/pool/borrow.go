@@ -3,6 +3,7 @@ package pool
 import (
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -26,7 +27,7 @@ func (l lenders) include(s *slot) bool {
 func borrowing(from lenders) use { return use{class: Lookup, kind: backend.Internal, lenders: from} }
 
 // borrowable is suitable for such a use.
-func (l *ledger) borrowable(q *queue, want backend.Settings) (best *slot) {
+func (l *ledger) borrowable(q *queue, want settings.Set) (best *slot) {
 	rank := func(s *slot) int {
 		return 2*one(q.lenders == flushLenders && s.conn.HasPrepared()) + one(s.kind == q.kind)
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -107,7 +108,7 @@ func (p *Pool) takeCensus(conn *backend.Conn) (next time.Duration, err error) {
 	defer cancel()
 	for range 3 { // a new ID or claim is shown at once, and the claim is then granted
 		name, asked, pids := p.describe(conn)
-		if conn.Param(backend.ApplicationName) != name {
+		if conn.Param(settings.ApplicationName) != name {
 			_, err = conn.QueryPrepared(ctx, nameSQL, name)
 		}
 		var rows [][]string

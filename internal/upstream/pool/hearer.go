@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -21,7 +22,7 @@ func (q *queue) expectsHearer(now time.Time) bool {
 func (p *Pool) queryStamp(ctx context.Context, sql string, args ...string) (rows [][]string, err error) {
 	var lease *Lease
 	acquire := func() (_ *Lease, err error) {
-		lease, err = p.acquire(ctx, use{class: Lookup, kind: backend.Own, stamps: true}, p.Own(), backend.Settings{})
+		lease, err = p.acquire(ctx, use{class: Lookup, kind: backend.Own, stamps: true}, p.Own(), settings.Set{})
 		if isRefusal(err) {
 			lease, err = p.acquireFresh(ctx, p.Own(), backend.Own, request{})
 		}

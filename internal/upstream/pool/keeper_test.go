@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -67,7 +68,7 @@ func TestOnlyABusyLoginKeepsAnIdleBackendForItsLookups(t *testing.T) {
 func TestFlushTakesTheBackendWithTheLookupsPlansLast(t *testing.T) {
 	for _, idlers := range [][]int{{0, 1}, {1, 0}, {0}} {
 		c, flushes := withKeeper(idlers...)
-		if got := c.suitable(flushes, backend.Settings{}); got != c.slots[len(idlers)-1] {
+		if got := c.suitable(flushes, settings.Set{}); got != c.slots[len(idlers)-1] {
 			t.Errorf("of the idle backends %v, a flush got %+v", idlers, got)
 		}
 	}

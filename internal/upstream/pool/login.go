@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
@@ -91,7 +92,7 @@ func (p *Pool) mayMakeRoom(ctx context.Context, login backend.Login) bool {
 
 // Profile returns the profile of a client that is logging in, at most Config.LoginCache old.
 // An error is ctx's or a *wire.Error, such as the server's refusal of a setting.
-func (p *Pool) Profile(ctx context.Context, login backend.Login, settings backend.Settings) (*logins.Profile, error) {
+func (p *Pool) Profile(ctx context.Context, login backend.Login, settings settings.Set) (*logins.Profile, error) {
 	var since time.Time
 	if needsRight(login) {
 		since = time.Now()
@@ -108,7 +109,7 @@ func needsRight(login backend.Login) bool {
 	return login.Defaults != nil && (login.Startup.HasSwitches() || !login.Defaults.AnyoneMaySet(logins.WithoutCustoms(login).Settings()))
 }
 
-func (p *Pool) profile(ctx context.Context, login backend.Login, settings backend.Settings, since time.Time) (*logins.Profile, error) {
+func (p *Pool) profile(ctx context.Context, login backend.Login, settings settings.Set, since time.Time) (*logins.Profile, error) {
 	p.mu.Lock()
 	login.Defaults = cmp.Or(login.Defaults, p.group(login).defaults)
 	p.unlock()
@@ -116,7 +117,7 @@ func (p *Pool) profile(ctx context.Context, login backend.Login, settings backen
 }
 
 // lookUpAs is a login.LookUp. It gets a backend even when sessions hold all of theirs.
-func (p *Pool) lookUpAs(login backend.Login, settings backend.Settings, exchange func(context.Context, *backend.Conn) error) error {
+func (p *Pool) lookUpAs(login backend.Login, settings settings.Set, exchange func(context.Context, *backend.Conn) error) error {
 	if err := p.retryOptions(login); err != nil {
 		return err
 	}
@@ -147,7 +148,7 @@ func (p *Pool) retryOptions(login backend.Login) error {
 
 // ProfileUnlessHeld is Profile for a client that can go on without it. It does not wait while clients hold all the
 // backends that a connection limit allows, since their transactions may last. The look-up goes on, for a later call.
-func (p *Pool) ProfileUnlessHeld(ctx context.Context, login backend.Login, settings backend.Settings) (*logins.Profile, error) {
+func (p *Pool) ProfileUnlessHeld(ctx context.Context, login backend.Login, settings settings.Set) (*logins.Profile, error) {
 	for {
 		wait := 100 * time.Millisecond
 		if p.allHeld(login) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -30,7 +31,7 @@ func (p *Pool) acquireFresh(ctx context.Context, login backend.Login, kind backe
 // acquireOwn leases a backend of the proxy's own login. After a refusal it dials anew, since the password may have changed.
 func (p *Pool) acquireOwn(ctx context.Context, fresh bool) (*Lease, error) {
 	if !fresh {
-		if lease, err := p.acquire(ctx, use{class: Lookup, kind: backend.Own}, p.Own(), backend.Settings{}); !isRefusal(err) {
+		if lease, err := p.acquire(ctx, use{class: Lookup, kind: backend.Own}, p.Own(), settings.Set{}); !isRefusal(err) {
 			return lease, err
 		}
 	}
@@ -84,10 +85,10 @@ func (p *Pool) WithLogin(ctx context.Context, login backend.Login, exchange func
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	go p.whenLimited(ctx, login, giveUp)
-	acquire := func() (*Lease, error) { return p.acquire(ctx, borrowing(flushLenders), login, backend.Settings{}) }
+	acquire := func() (*Lease, error) { return p.acquire(ctx, borrowing(flushLenders), login, settings.Set{}) }
 	return p.lookUp(context.WithoutCancel(ctx), acquire, func(ctx context.Context, conn *backend.Conn) (err error) {
 		if conn.HasOtherRole() {
-			err = conn.Configure(ctx, backend.Settings{})
+			err = conn.Configure(ctx, settings.Set{})
 		}
 		if err == nil {
 			err = exchange(ctx, conn)
@@ -103,7 +104,7 @@ func (p *Pool) WithLogin(ctx context.Context, login backend.Login, exchange func
 // ScriptAs is WithLogin for some statements, under the login's default settings.
 func (p *Pool) ScriptAs(ctx context.Context, login backend.Login, sql string) (rows [][]string, err error) {
 	err = p.WithLogin(ctx, login, func(ctx context.Context, conn *backend.Conn) error {
-		if err = conn.Configure(ctx, backend.Settings{}); err == nil {
+		if err = conn.Configure(ctx, settings.Set{}); err == nil {
 			rows, err = conn.Script(ctx, sql)
 		}
 		return err
@@ -122,7 +123,7 @@ func (p *Pool) Aside(login backend.Login) (ready, room bool) {
 	if q.requests.Len() > 0 && !q.expectsKeeper(now) || !p.admits(q, now) {
 		return false, false
 	}
-	ready = p.suitable(q, backend.Settings{}) != nil || q.expectsLender(briefLease, now) || q.expectsKeeper(now)
+	ready = p.suitable(q, settings.Set{}) != nil || q.expectsLender(briefLease, now) || q.expectsKeeper(now)
 	plenty := 2*len(p.slots) < p.budget.places() || len(g.slots) >= roomyShare
 	return ready, plenty && g.refusal == nil && p.full.refusal == nil
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
@@ -83,7 +84,7 @@ func (p monitored) Checked(conn *backend.Conn, loaded string, due time.Time) (ti
 	if p.dropReplaced(conn) {
 		return due, nil
 	}
-	if p.reloads.NoteText(loaded); time.Until(due) > 0 && isNodeName(conn.Param(backend.ApplicationName)) {
+	if p.reloads.NoteText(loaded); time.Until(due) > 0 && isNodeName(conn.Param(settings.ApplicationName)) {
 		return due, nil
 	}
 	next, err := p.takeCensus(conn)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -81,7 +82,7 @@ func TestFullServerGetsNoBackendBeyondAFairNumber(t *testing.T) {
 		s, now := newScene(100), start.Add(c.age)
 		q := s.queue("shop", "web", Session)
 		other := q.use
-		other.startup = q.startup.With(backend.Settings{}.With("TimeZone", "UTC"))
+		other.startup = q.startup.With(settings.Set{}.With("TimeZone", "UTC"))
 		q.group.startups = map[backend.Startup]int{q.startup: 1, other.startup: 1}
 		s.leases(q, c.own)
 		s.leases(q.group.queue(other), c.others)

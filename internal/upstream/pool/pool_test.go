@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -24,7 +25,7 @@ import (
 
 func TestMain(m *testing.M) { harness.UnitMain(m) }
 
-var none backend.Settings
+var none settings.Set
 
 // start returns a pool of the given size, and the superuser's login to a new database.
 func start(t *testing.T, size int) (*pool.Pool, backend.Login, harness.Target) {
@@ -52,7 +53,7 @@ func startOn(t testing.TB, pg *harness.Postgres, size int) (*pool.Pool, backend.
 	return p, login, db
 }
 
-func acquire(t *testing.T, p *pool.Pool, class pool.Class, login backend.Login, want backend.Settings) *pool.Lease {
+func acquire(t *testing.T, p *pool.Pool, class pool.Class, login backend.Login, want settings.Set) *pool.Lease {
 	t.Helper()
 	lease, err := p.Acquire(t.Context(), class, login, want)
 	harness.Must(t, err)

@@ -1,4 +1,4 @@
-package backend
+package settings
 
 import (
 	"encoding/hex"
@@ -63,7 +63,7 @@ func NameLiteral(name, encoding string) string {
 func StoredName(name string, version int, params []Param) string {
 	encoding := FindParam(params, "server_encoding")
 	wide := strings.HasPrefix(encoding, "EUC_") || encoding == "MULE_INTERNAL"
-	if wide && encoding == FindParam(params, settingEncoding) {
+	if wide && encoding == FindParam(params, ClientEncoding) {
 		return name
 	}
 	var stored []byte

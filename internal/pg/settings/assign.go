@@ -1,11 +1,11 @@
-package backend
+package settings
 
 import (
 	"encoding/hex"
 	"strings"
 )
 
-// A value in Settings is mostly the text that set_config takes. Two kinds say more than a text can.
+// A value in a Set is mostly the text that set_config takes. Two kinds say more than a text can.
 
 // Unset is the value of a custom setting that a session has named, and given no value of its own. It reads as the
 // server's configuration says, also after a reload, or else as empty.
@@ -24,9 +24,9 @@ func RoleName(value string) string {
 	return value
 }
 
-// Assignment returns a statement that gives the session one of a Settings' values, and its arguments. It has no rows.
+// Assignment returns a statement that gives the session one of a Set's values, and its arguments. It has no rows.
 func Assignment(name, value string) (sql string, args []string) {
-	if role, ok := strings.CutPrefix(value, identified); ok && (name == settingRole || name == settingAuthorization) {
+	if role, ok := strings.CutPrefix(value, identified); ok && (name == Role || name == SessionAuthorization) {
 		oid, _, _ := strings.Cut(role, " ")
 		return "SELECT WHERE pg_catalog.set_config($1, pg_catalog.pg_get_userbyid($2), false) IS NULL", []string{name, oid}
 	} else if value == Unset {

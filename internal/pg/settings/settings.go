@@ -1,4 +1,5 @@
-package backend
+// Package settings has the values of run-time settings, and the SQL that gives one to a session.
+package settings
 
 import (
 	"iter"
@@ -11,23 +12,24 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
-// Settings is a set of run-time settings that differ from a login's defaults.
+// Set holds the run-time settings that differ from a login's defaults.
 // It is immutable, and == is exact and cheap. The zero value is empty.
 //
 // Names are case-insensitive. Values are as set_config takes them, and hold no NUL.
-type Settings struct {
+type Set struct {
 	pairs unique.Handle[string] // each name and each value ends in NUL; sorted by name
 }
 
-func settingsOf(pairs string) Settings {
+// FromPairs returns the Set of names and values that each end in NUL, and are sorted by name.
+func FromPairs(pairs string) Set {
 	if pairs == "" {
-		return Settings{}
+		return Set{}
 	}
-	return Settings{unique.Make(pairs)}
+	return Set{unique.Make(pairs)}
 }
 
-func (s Settings) text() string {
-	if s == (Settings{}) {
+func (s Set) text() string {
+	if s == (Set{}) {
 		return ""
 	}
 	return s.pairs.Value()
@@ -40,7 +42,7 @@ func cutPair(pairs string) (name, value, rest string) {
 }
 
 // All yields the settings in the order of their lower-case names.
-func (s Settings) All() iter.Seq2[string, string] {
+func (s Set) All() iter.Seq2[string, string] {
 	return func(yield func(name, value string) bool) {
 		for rest := s.text(); rest != ""; {
 			var name, value string
@@ -52,7 +54,7 @@ func (s Settings) All() iter.Seq2[string, string] {
 }
 
 // Outside yields the names in s that other lacks. It passes over each set once, since the pool calls it under its lock.
-func (s Settings) Outside(other Settings) iter.Seq[string] {
+func (s Set) Outside(other Set) iter.Seq[string] {
 	return func(yield func(name string) bool) {
 		found, _, rest := cutPair(other.text())
 		for name := range s.All() {
@@ -67,7 +69,7 @@ func (s Settings) Outside(other Settings) iter.Seq[string] {
 }
 
 // locate returns where a lower-case name's pair is, or would go.
-func (s Settings) locate(name string) (start, end int) {
+func (s Set) locate(name string) (start, end int) {
 	for pairs := s.text(); start < len(pairs); start = end {
 		found, _, rest := cutPair(pairs[start:])
 		if end = len(pairs) - len(rest); found == name {
@@ -80,17 +82,17 @@ func (s Settings) locate(name string) (start, end int) {
 }
 
 // Get returns a setting's value, and whether it is set.
-func (s Settings) Get(name string) (string, bool) {
+func (s Set) Get(name string) (string, bool) {
 	start, end := s.locate(FoldName(name))
 	_, value, _ := cutPair(s.text()[start:end])
 	return value, start < end
 }
 
 // With returns s with one setting added or replaced.
-func (s Settings) With(name, value string) Settings { return s.WithAll(Param{name, value}) }
+func (s Set) With(name, value string) Set { return s.WithAll(Param{name, value}) }
 
 // WithAll is With for several settings, at the cost of one.
-func (s Settings) WithAll(changes ...Param) Settings {
+func (s Set) WithAll(changes ...Param) Set {
 	all := make([]Param, 0, 16)
 	for name, value := range s.All() {
 		all = append(all, Param{name, value})
@@ -107,11 +109,11 @@ func (s Settings) WithAll(changes ...Param) Settings {
 	for _, p := range all {
 		pairs = wire.AppendString(wire.AppendString(pairs, p.Name), p.Value)
 	}
-	return settingsOf(string(pairs))
+	return FromPairs(string(pairs))
 }
 
 // Overlay returns s with all of other's settings added or replaced.
-func (s Settings) Overlay(other Settings) Settings {
+func (s Set) Overlay(other Set) Set {
 	var changes []Param
 	for name, value := range other.All() {
 		changes = append(changes, Param{name, value})
@@ -122,12 +124,12 @@ func (s Settings) Overlay(other Settings) Settings {
 func byName(a, b Param) int { return strings.Compare(a.Name, b.Name) }
 
 // Without returns s with one setting removed.
-func (s Settings) Without(name string) Settings {
+func (s Set) Without(name string) Set {
 	start, end := s.locate(FoldName(name))
 	if start == end {
 		return s
 	}
-	return settingsOf(s.text()[:start] + s.text()[end:])
+	return FromPairs(s.text()[:start] + s.text()[end:])
 }
 
 // FoldName lowers ASCII letters only, as the server does.

@@ -1,4 +1,4 @@
-package backend
+package settings
 
 import (
 	"iter"
@@ -7,18 +7,18 @@ import (
 
 // InOrder yields the settings in an order in which a backend that has none can take them: the encoding first,
 // since the other values are in it, and the role after all that it might not be allowed to set.
-func (s Settings) InOrder() iter.Seq2[string, string] {
+func (s Set) InOrder() iter.Seq2[string, string] {
 	return func(yield func(name, value string) bool) {
 		one := func(name string) bool {
 			value, set := s.Get(name)
 			return !set || yield(name, value)
 		}
-		if s == (Settings{}) || !one(settingEncoding) {
+		if s == (Set{}) || !one(ClientEncoding) {
 			return
 		}
-		last := lastSettings()
+		last := Last()
 		for name, value := range s.All() {
-			if name != settingEncoding && !slices.Contains(last, name) && !yield(name, value) {
+			if name != ClientEncoding && !slices.Contains(last, name) && !yield(name, value) {
 				return
 			}
 		}
@@ -30,8 +30,8 @@ func (s Settings) InOrder() iter.Seq2[string, string] {
 	}
 }
 
-// lastSettings are set after all others, in this order.
-func lastSettings() []string { return []string{settingAuthorization, settingRole, settingTimeout} }
+// Last returns those that are set after all others, in this order.
+func Last() []string { return []string{SessionAuthorization, Role, StatementTimeout} }
 
 // Size returns the bytes in the names and values.
-func (s Settings) Size() int { return len(s.text()) }
+func (s Set) Size() int { return len(s.text()) }
