@@ -4,6 +4,7 @@ package settings
 const (
 	ApplicationName      = "application_name"
 	ClientEncoding       = "client_encoding"
+	DateStyle            = "datestyle"
 	StatementTimeout     = "statement_timeout"
 	SessionAuthorization = "session_authorization"
 	Role                 = "role"

@@ -40,6 +40,7 @@ type Pool struct {
 	reloads    login.Reloads
 	stamps     login.Stamps
 	profiles   *login.Profiles
+	dateStyles *login.DateStyles
 	searches   recent.Cache[struct{}, map[string]node]
 	loginCache time.Duration
 	stillSince atomic.Uint64 // see Tell
@@ -103,6 +104,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 	p.monitor = primary.NewMonitor(upstream, monitored{p}, log)
 	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.queryStamp, &p.reloads, log
 	p.profiles = login.NewProfiles(config.LoginCache, &p.reloads, p.lookUpAs)
+	p.dateStyles = login.NewDateStyles(&p.reloads, p.readDateStyle)
 	p.searches.MaxAge, p.searches.Capacity, p.searches.Load = time.Minute, 1, p.search
 	p.resize()
 	p.register(reg)

@@ -1,0 +1,32 @@
+package pool
+
+import (
+	"context"
+	"errors"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+// CompleteStartup returns a new client's startup parameters with what the server would now add to them, so that all of
+// its backends start alike. An error is ctx's or a *wire.Error.
+func (p *Pool) CompleteStartup(ctx context.Context, login backend.Login) (backend.Startup, error) {
+	deciding, partial := p.upstream.PartialDateStyle(login)
+	if !partial {
+		return login.Startup, nil
+	}
+	style, err := p.dateStyles.Get(ctx, login, deciding)
+	return login.Startup.WithDateStyle(style), err
+}
+
+// readDateStyle needs a new backend, since one from before a reload keeps what it got then.
+func (p *Pool) readDateStyle(login backend.Login) (string, error) {
+	lease, err := p.acquireNew(p.ctx, Lookup, login)
+	if refusal, ok := errors.AsType[*backend.Refusal](err); ok {
+		return "", refusal.Err
+	} else if err != nil {
+		return "", err
+	}
+	defer lease.Release()
+	defer lease.Conn.Quit() // no client has these parameters
+	return lease.Conn.Param("DateStyle"), nil
+}
