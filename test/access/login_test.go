@@ -208,7 +208,7 @@ func TestConsoleLoginIsCheckedAndOutlastsTheDatabase(t *testing.T) {
 	harness.Must(t, s.Shutdown())
 	harness.Eventually(t, "the proxy to notice", func() bool { return !proxy.Ready() })
 	outwaitCache()
-	expectLogin(t, "wrong password, database down", console.As("app", "second"), "28P01")
+	expectLogin(t, "wrong password, database down", console.As("app", "second"), "57P03")
 	expectLogin(t, "right password, database down", console, "ok")
 	expectLogin(t, "ordinary login, database down", s.app.Via(proxy.Addr), "57P03")
 }

@@ -20,7 +20,7 @@ func TestConsoleLoginWorksAsSoonAsTheDatabaseHasStopped(t *testing.T) {
 		outwaitCache()
 		harness.Must(t, s.Shutdown())
 		expectLogin(t, "just after the stop", console, "ok")
-		expectLogin(t, "a wrong password", console.As("app", "second"), "28P01")
+		expectLogin(t, "a wrong password", console.As("app", "second"), "57P03")
 		harness.Must(t, s.Restart(t.Context()))
 		proxy.AwaitReady(t)
 	}

@@ -2,6 +2,7 @@ package access
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -60,10 +61,55 @@ func TestConsoleTakesNoOldPasswordWhileTheDatabaseIsUp(t *testing.T) {
 	s.exec(t, "ALTER ROLE carpool PASSWORD 'fresh'")
 	s.exec(t, "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'carpool'")
 	awaitUnready(t, proxy)
-	expectLogin(t, "the old password", console, "28P01")
+	expectLogin(t, "the old password", console, "57P03")
 	expectLogin(t, "another operator", console.As("app", "first"), "ok")
+	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
+	expectLogin(t, "that operator's old password", console.As("app", "first"), "28P01")
 	harness.Must(t, s.Shutdown())
+	expectLogin(t, "the same, once the database is down", console.As("app", "first"), "57P03")
 	expectLogin(t, "the old password, once the database is down", console, "57P03")
+}
+
+func TestConsoleForgetsOnlyThePasswordThatTheNodeWasRefused(t *testing.T) {
+	t.Parallel()
+	for _, form := range []string{"scram-sha-256", "md5"} {
+		t.Run(form, func(t *testing.T) {
+			t.Parallel()
+			change := func(text string) string {
+				return fmt.Sprintf("SET password_encryption = '%s'; ALTER ROLE carpool PASSWORD '%s'", form, text)
+			}
+			s := newSite(t, localpg.Options{HBA: []string{"host all postgres all trust", "host all all all md5"}})
+			s.exec(t, "CREATE ROLE carpool SUPERUSER LOGIN; "+change("first"))
+			file := writeFile(t, "password", "first")
+			proxy := harness.StartProxy(t, s.admin.As("carpool", "").URL(), "--upstream-password-file", file)
+			console := inDatabase(s.admin, "pgcarpool").Via(proxy.Addr)
+			rotate := func(text string) {
+				harness.Must(t, os.WriteFile(file, []byte(text), 0o600))
+				s.exec(t, "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'carpool'")
+				harness.Eventually(t, "the node to log in again", func() bool {
+					return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'carpool'") != "0" && proxy.Ready()
+				})
+			}
+			inOutage := func(want map[string]string) {
+				harness.Must(t, s.Shutdown())
+				awaitUnready(t, proxy)
+				for text, outcome := range want {
+					expectLogin(t, "in the outage, "+text, console.As("carpool", text), outcome)
+				}
+				harness.Must(t, s.Restart(t.Context()))
+				proxy.AwaitReady(t)
+			}
+			expectLogin(t, "before", console.As("carpool", "first"), "ok")
+			s.exec(t, change("second"))
+			rotate("second")
+			inOutage(map[string]string{"first": "57P03", "second": "57P03"})
+
+			s.exec(t, change("third"))
+			expectLogin(t, "the new one, ahead of the node", console.As("carpool", "third"), "ok")
+			rotate("third")
+			inOutage(map[string]string{"second": "57P03", "third": "ok"})
+		})
+	}
 }
 
 func TestPasswordsWithRareCharactersAreNormalizedAsTheServerDoes(t *testing.T) {

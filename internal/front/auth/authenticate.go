@@ -52,7 +52,7 @@ func (a *attempt) authenticate(ctx context.Context, login backend.Login, console
 	}
 	if err == nil && console {
 		a.realm.console.keep(login.User, found)
-	} else if last := a.realm.console.recall(login.User); last != nil && (isRefusal(err) || err == nil && found.secret != last.secret) {
+	} else if last := a.realm.console.recall(login.User); last != nil && (keepsOut(err) || err == nil && found.secret != last.secret) {
 		a.realm.revoked(ctx, login.User, last) // which forgets it
 	}
 	return found, err
@@ -100,13 +100,16 @@ func (a *attempt) examine(ctx context.Context, judge authority, login backend.Lo
 			err = password.ErrWrong // the database has begun to trust the proxy, so nobody checked it
 		}
 	}
-	if wrongPassword(err) {
+	if found.stored.recalled && errors.Is(err, password.ErrWrong) {
+		err = errUnchecked
+	} else if wrongPassword(err) {
 		err = wire.Fatalf("28P01", `password authentication failed for user "%s"`, login.User)
 	}
 	return found, err
 }
 
-func isRefusal(err error) bool {
+// keepsOut reports whether a login has failed for its role or its password, and not only for now.
+func keepsOut(err error) bool {
 	e, ok := errors.AsType[*wire.Error](err)
 	return ok && (&backend.Refusal{Err: e}).Bars()
 }

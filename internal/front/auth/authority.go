@@ -28,6 +28,7 @@ type authority interface {
 
 type storedPassword struct {
 	available  bool // the proxy may read stored passwords
+	recalled   bool // from an earlier login, so it may have changed
 	iterations int  // that a new SCRAM password would have, or 0
 	entry
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pgcarpool/pgcarpool/internal/pg/password"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
@@ -30,12 +29,19 @@ type findings struct {
 
 func (f *findings) try(_ context.Context, login backend.Login) (logins.Admission, error) {
 	if !login.Secret.IsZero() && login.Secret != f.secret {
-		return logins.Admission{}, password.ErrWrong
+		return logins.Admission{}, errUnchecked
 	}
 	return logins.Admission{Method: f.asked}, nil
 }
 
-func (f *findings) lookUp(context.Context, string) (storedPassword, error) { return f.stored, nil }
+func (f *findings) lookUp(context.Context, string) (storedPassword, error) {
+	stored := f.stored
+	stored.recalled = true
+	return stored, nil
+}
+
+// errUnchecked answers a password that is not the remembered one. The role may have been given it since.
+var errUnchecked = wire.Fatalf("57P03", "the proxy cannot ask the database to check this password, and it is not that of the role's last console login")
 
 // secondOpinion is findings for a database that may be up though the look-up has failed. If it is, it decides.
 type secondOpinion struct {
@@ -150,6 +156,14 @@ type consoleMemory struct{ byUser sync.Map }
 
 func (m *consoleMemory) keep(user string, f findings) {
 	m.byUser.Store(user, &f)
+}
+
+// forget drops a role's login if that had a password, given as text, which the database has now refused.
+func (m *consoleMemory) forget(user string, refused backend.Secret) {
+	f := m.recall(user)
+	if f != nil && (f.secret == refused || f.secret.IsZero() && refused.IsZero() || f.stored.verifier.IsOf(user, refused)) {
+		m.byUser.CompareAndDelete(user, f)
+	}
 }
 
 func (m *consoleMemory) recall(user string) *findings {

@@ -33,6 +33,7 @@ import (
 // Database is what the gate needs of the pool.
 type Database interface {
 	Own() backend.Login
+	OnOwnRefusal(func(backend.Secret))
 	Home() string
 	Vouches() bool
 	HasIdentRule(context.Context, backend.Login, backend.Replication) (bool, error)

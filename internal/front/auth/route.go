@@ -71,6 +71,7 @@ type destination struct {
 func (g *Gate) add(index int, u Upstream) {
 	r := &realm{index: index, db: u.DB, candidate: u.Candidate, live: newLiveAuthority(u.DB, u.Config.Query, u.Metrics, u.Log)}
 	u.DB.SetJudge(r.live.judge)
+	u.DB.OnOwnRefusal(func(refused backend.Secret) { r.console.forget(u.DB.Own().User, refused) })
 	if index == 0 {
 		g.fallback, g.consoles[ConsoleDatabase] = r, r
 	} else {

@@ -62,6 +62,17 @@ func (v Verifier) Matches(s Secret) bool {
 	return v.IsMD5() && s == v.md5
 }
 
+// IsOf reports whether v was made from a role's password, which is given as text.
+func (v Verifier) IsOf(user string, text Secret) bool {
+	if !text.IsText() {
+		return false
+	} else if !v.IsSCRAM() {
+		return v.md5 == Secret{formMD5, hexMD5(text.value + user)}
+	}
+	clientKey, _, err := text.keys(v.salt, v.iterations)
+	return err == nil && equal(digest(clientKey), v.storedKey)
+}
+
 // CheckMD5 checks the response to an md5 challenge.
 func (v Verifier) CheckMD5(salt []byte, response string) (Secret, error) {
 	want, err := v.md5.MD5Response("", salt)

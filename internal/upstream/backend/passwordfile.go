@@ -57,6 +57,21 @@ func (p *ownPassword) logIn(login Login, dial func(Login) (*Conn, error)) (*Conn
 	return c, err
 }
 
+// OnOwnRefusal has note called with each secret that the primary refuses for the proxy's own login.
+func (u *Upstream) OnOwnRefusal(note func(Secret)) { u.ownRefused.Store(&note) }
+
+// reportingRefusals wraps the dial of the proxy's own login at a host. Another than the primary may lag behind a change of password.
+func (u *Upstream) reportingRefusals(h host, dial func(Login) (*Conn, error)) func(Login) (*Conn, error) {
+	return func(login Login) (*Conn, error) {
+		c, err := dial(login)
+		refusal, refused := errors.AsType[*Refusal](err)
+		if note := u.ownRefused.Load(); note != nil && refused && refusal.Bars() && h.address == u.Primary() {
+			(*note)(login.Secret)
+		}
+		return c, err
+	}
+}
+
 // keepPasswords has a new target go on with those in use, until they are refused. Hosts that are given the primary's share that.
 func (t *target) keepPasswords(old *target, primary string) {
 	var shared string

@@ -186,6 +186,9 @@ func (p *Pool) Generation() uint64 { return p.upstream.Generation() }
 // Own returns the proxy's own login.
 func (p *Pool) Own() backend.Login { return p.upstream.Own() }
 
+// OnOwnRefusal has note called with each secret that the primary refuses for that login.
+func (p *Pool) OnOwnRefusal(note func(backend.Secret)) { p.upstream.OnOwnRefusal(note) }
+
 // Home returns the database of that login, or the one that stands in for it.
 func (p *Pool) Home() string { return p.upstream.Home() }
 
