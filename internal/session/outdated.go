@@ -115,10 +115,11 @@ func (s *session) isOutdated(st *prepared.Statement, ask catalog.Ask) bool {
 		}
 		return ended
 	}
-	now.Horizon, now.Maintained = row[0], row[2]
+	unseen := row[2] != "" && row[2] != st.Maintained // its age alone would not do: a slow answer makes it seem newer
+	now.Horizon, st.Maintained = row[0], row[2]
 	st.Used = now
 	age, _ := time.ParseDuration(row[3] + "s")
-	return ended || row[1] == "t" || now.Maintained != "" && now.Maintained != last.Maintained && plain.Now()-plain.Moment(age) > last.At
+	return ended || row[1] == "t" || unseen && plain.Now()-plain.Moment(age) > last.At
 }
 
 const noHorizon = "0"

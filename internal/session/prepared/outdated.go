@@ -17,7 +17,5 @@ type Use struct {
 	Lookup Lookup
 	Unsure bool // that may have schemas which a rollback has taken off the path
 
-	// These are empty until the server has been asked.
-	Horizon    string // the next transaction
-	Maintained string // the latest ANALYZE or VACUUM of its relations
+	Horizon string // the next transaction; empty until the server has been asked
 }
