@@ -9,6 +9,9 @@ var patientLimits = []string{
 	"PGCARPOOL_PAUSE_TIMEOUT=10m",
 }
 
+// noPredecessor spares the first PAUSE of a Proxy's first start its wait for a killed node's statements.
+const noPredecessor = "PGCARPOOL_ORPHAN_WAIT=0s"
+
 // OutwaitLocks are the flags for a test that holds no lock and counts merged rows. Its flushes then outwait each other's locks.
 var OutwaitLocks = []string{"--flush-lock-wait", "20s"}
 

@@ -84,6 +84,9 @@ func (p *Proxy) Start(t testing.TB) {
 	cmd := exec.Command(cmp.Or(p.Path, Binary(t)), p.Args...)
 	if cmd.Env = slices.Concat(os.Environ(), []string{"XDG_STATE_HOME=" + filepath.Dir(p.logPath)}, p.Env); !p.DefaultLimits {
 		cmd.Env = slices.Concat(patientLimits, cmd.Env)
+		if p.cmd == nil {
+			cmd.Env = slices.Insert(cmd.Env, 0, noPredecessor)
+		}
 	}
 	cmd.Stdout, cmd.Stderr = log, log
 	if p.Stderr != nil {

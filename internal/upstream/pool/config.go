@@ -17,13 +17,17 @@ type Config struct {
 	BusyBackends     int           `name:"busy-backends" default:"16" reload:"" help:"Brief transactions that a node always runs at once. From twice as many, it runs only as many as the server gains from. To always run as many as there are backends, give max-backends or more."`
 	Wait             time.Duration `name:"backend-wait" default:"30s" reload:"" help:"Time that a statement waits for a backend or a pin before it is refused."`
 	PauseTimeout     time.Duration `name:"pause-timeout" default:"5s" reload:"" help:"Time that PAUSE waits for open statements and transactions before it ends their clients. At 0 it waits without limit."`
+	OrphanWait       time.Duration `name:"orphan-wait" default:"1.5s" help:"Time after its start during which a node lets PAUSE wait for the server to end the statements of a killed predecessor. Lower it only for a node that has none."`
 	IdleTimeout      time.Duration `name:"backend-idle" default:"1m" reload:"" help:"Time after which a spare idle backend is closed."`
 	LoginCache       time.Duration `name:"login-cache" default:"5s" help:"How long a trial login is remembered, while nothing that the database tests is seen to change."`
 }
 
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
-	return Config{BusyBackends: 16, Wait: 30 * time.Second, PauseTimeout: 5 * time.Second, IdleTimeout: time.Minute, LoginCache: 5 * time.Second}
+	return Config{
+		BusyBackends: 16, Wait: 30 * time.Second, PauseTimeout: 5 * time.Second, OrphanWait: orphanLife,
+		IdleTimeout: time.Minute, LoginCache: 5 * time.Second,
+	}
 }
 
 // MostBackends returns the most that the budget can be.
@@ -44,6 +48,8 @@ func (c Config) Validate() error {
 		return errors.New("backend-wait: must be above zero")
 	case c.PauseTimeout < 0:
 		return errors.New("pause-timeout: must not be negative")
+	case c.OrphanWait < 0:
+		return errors.New("orphan-wait: must not be negative")
 	case c.IdleTimeout <= 0:
 		return errors.New("backend-idle: must be above zero")
 	case c.LoginCache <= 0:

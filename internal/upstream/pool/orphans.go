@@ -31,6 +31,7 @@ WHERE a.usesysid IS NOT NULL AND a.pid <> pg_catalog.pg_backend_pid()`
 // orphans are the sessions that may have outlived their process.
 type orphans struct {
 	since time.Time
+	life  time.Duration     // how long they may take to notice
 	open  map[string]string // their virtual transaction IDs, by process ID; nil until the server has listed them
 	stuck bool              // all of those may be waiting in their commits
 
@@ -41,7 +42,7 @@ type orphans struct {
 func (p *Pool) SuspectOrphans() {
 	p.mu.Lock()
 	defer p.unlock()
-	p.orphans = &orphans{since: time.Now()}
+	p.orphans = &orphans{since: time.Now(), life: orphanLife}
 	p.monitor.Hurry()
 }
 
@@ -56,7 +57,7 @@ func (p *Pool) watchOrphans(conn *backend.Conn) error {
 	ctx, cancel := context.WithTimeout(p.ctx, p.upstream.Config().ConnectTimeout)
 	defer cancel()
 	rows, err := conn.Query(ctx, transactionsSQL, strconv.FormatBool(!o.released.Load()), strconv.FormatBool(room))
-	young := asked.Sub(o.since) < orphanLife
+	young := asked.Sub(o.since) < o.life
 	if withheld := backend.Withheld(err); err != nil && !withheld {
 		return err
 	} else if withheld && young {
@@ -80,7 +81,7 @@ func (p *Pool) watchOrphans(conn *backend.Conn) error {
 
 // orphansMayCommit needs p.mu. A server that cannot be asked gets the time to notice.
 func (p *Pool) orphansMayCommit() bool {
-	return p.orphans != nil && (time.Since(p.orphans.since) < orphanLife || p.outage.Cause == nil && p.monitor.Health() == nil)
+	return p.orphans != nil && (time.Since(p.orphans.since) < p.orphans.life || p.outage.Cause == nil && p.monitor.Health() == nil)
 }
 
 // outlastOrphans is a pause's part.
@@ -113,7 +114,7 @@ func (p *Pool) commitsFinish(ctx context.Context) bool {
 func (p *Pool) stuckOrphans() error {
 	p.mu.Lock()
 	defer p.unlock()
-	if o := p.orphans; !p.orphansMayCommit() || !o.stuck || o.released.Load() || time.Since(o.since) < 2*orphanLife {
+	if o := p.orphans; !p.orphansMayCommit() || !o.stuck || o.released.Load() || time.Since(o.since) < 2*o.life {
 		return nil
 	}
 	e := wire.Errorf("55000", "commits from before a process of this node ended may be waiting for a standby or the disk; the node stays paused until RESUME")

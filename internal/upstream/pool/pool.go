@@ -95,7 +95,7 @@ func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, l
 	}
 	p := &Pool{
 		upstream: upstream, log: log, loginCache: config.LoginCache, configured: config.MaxBackends,
-		instance: rand.Text()[:instanceLen], claim: claim{leastAutomatic, leastAutomatic}, orphans: &orphans{since: time.Now()},
+		instance: rand.Text()[:instanceLen], claim: claim{leastAutomatic, leastAutomatic}, orphans: &orphans{since: time.Now(), life: config.OrphanWait},
 		senderTrial: make(chan struct{}, 1), enlisted: make(chan struct{}, 1),
 	}
 	p.ledger = ledger{config: config, groups: map[groupKey]*group{}, triggers: p.dialWrites}
