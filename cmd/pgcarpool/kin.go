@@ -63,7 +63,7 @@ func (u *upstream) joinKin(p *upgrade.Process, all []*upstream) {
 				}
 			}
 			if instances = append(instances, reply.Instances...); reply.Role != "" {
-				target = &session.Target{PID: reply.PID, Role: reply.Role, Cancel: send(false), Kill: send(true)}
+				target = &session.Target{Role: reply.Role, Cancel: send(false), Kill: send(true)}
 			}
 		}
 		return target, instances
@@ -73,7 +73,7 @@ func (u *upstream) joinKin(p *upgrade.Process, all []*upstream) {
 func (u *upstream) takeSignal(_ context.Context, r signalRequest) (signalReply, error) {
 	reply := signalReply{Instances: u.instances()}
 	if target := u.target(r.PID); target != nil {
-		if reply.PID, reply.Role = target.PID, target.Role; r.Role == target.Role && r.Kill {
+		if reply.Role = target.Role; r.Role == target.Role && r.Kill {
 			target.Kill()
 		} else if r.Role == target.Role && r.Cancel {
 			target.Cancel()

@@ -53,7 +53,7 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 	if (f.body != nil || f.Tree != "") && (under&adjusting != 0 || under&borrowing != 0 && f.Definer == "") { // another caller may meet its plans
 		w.Kinds |= Plans
 	}
-	if w.where, w.under = f.String(), f.inside(under, args); w.vouches(f) {
+	if w.where, w.under = f.String(), f.inside(under, args); w.vouches(f.Schema, f.Name) {
 		w.behave(w.where, conduct{kinds: unseenWork})
 		return
 	}

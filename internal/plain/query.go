@@ -38,7 +38,7 @@ type reader struct {
 	ddl      use // if it is not zero, every name has these uses
 	brackets []bracket
 	at       position
-	previous string // the last token, if it was a bare word, or punctuation
+	previous string // the last token, if it was a bare word or punctuation; "=" for any of the equalities
 	row      bool   // the last tokens were a parameter that is a row, perhaps in brackets
 
 	writing    use // what is done with the next name
@@ -47,6 +47,7 @@ type reader struct {
 	callsFrom  bool  // a function stands for a table, so its alias may be no row
 	lookupsAt  []int // see noteLookups
 	keyed      bool  // the last name is at one of those
+	equated    bool  // the last name follows one of the equalities
 	holeFields bool  // a field's name is a hole
 }
 
@@ -114,6 +115,9 @@ func (r *reader) other() {
 		at = operand
 		r.operator(string(c.text()))
 		r.implies(string(c.text()))
+		if c.is(equalities...) {
+			text = "="
+		}
 	case sqltext.Punct:
 		text = string(c.text())
 		at, row = r.punctuation(text), r.row && (text == ")" && r.previous != ")" || text == ".")
@@ -240,7 +244,7 @@ func (r *reader) into() use {
 // name passes a name with all its parts.
 func (r *reader) name(word string) {
 	at, writing, previous := r.at, r.writing, r.previous
-	r.keyed = slices.Contains(r.lookupsAt, r.c.tok.Start)
+	r.keyed, r.equated = slices.Contains(r.lookupsAt, r.c.tok.Start), previous == "="
 	parts := r.c.takeName()
 	if len(parts) > 1 || at == afterValue {
 		word = ""
@@ -347,7 +351,11 @@ func (r *reader) resolve(parts []string, at position, hole, assigned, written bo
 	if r.c.is("(") && !hole {
 		u = u&^invoke | coerce
 		r.callsFrom = r.callsFrom || r.level().from && (r.ddl == 0 || r.level().query) || at == inFrom
-		r.call(keyOf(parts), r.arguments(parts[len(parts)-1]))
+		args := r.arguments(parts[len(parts)-1])
+		if parts[len(parts)-1] == "pg_backend_pid" && r.isCompared() {
+			args = []argument{{name: comparedName, value: unknown}}
+		}
+		r.call(keyOf(parts), args)
 	}
 	if u.has(read) && r.keyed {
 		u |= lookUp

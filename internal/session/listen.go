@@ -103,7 +103,7 @@ func (s *session) deliverNotifications(ctx context.Context) (err error) {
 // showSenders takes notifications of which the client's own have its process ID. A client knows those by the ID that it
 // was told last, so they get that one, and no other may have it.
 func (s *session) showSenders(notifications []byte) {
-	if told := s.shownPID; told != 0 {
+	if told := s.toldPID; told != 0 {
 		carry.ReplaceSender(notifications, told, 0)
 		carry.ReplaceSender(notifications, s.pid, told)
 	}

@@ -15,7 +15,15 @@ import (
 
 // Clients share backends, and each tells its own notifications from the others' by the process ID that it was told.
 func TestClientKnowsItsOwnNotificationsByProcessID(t *testing.T) {
-	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+	t.Parallel()
+	t.Run("pinned", func(t *testing.T) { knowOwnNotifications(t, "--max-backends=16") })
+	t.Run("vouched", func(t *testing.T) { knowOwnNotifications(t, "--max-backends=10", "--plain-functions=pg_backend_pid") })
+}
+
+func knowOwnNotifications(t *testing.T, args ...string) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		s := quietStage(t, pg, args...)
 		const rounds = 20
 		plays := [][]string{
 			{"NOTIFY news, '%s'"},

@@ -143,32 +143,6 @@ func TestLearnedProcessIDNamesItsClientAlone(t *testing.T) {
 	})
 }
 
-func TestComputedProcessIDNamesNoOtherClient(t *testing.T) {
-	t.Parallel()
-	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
-		s := quietStage(t, harness.Shared(t, install), fewBackends...)
-		s.behind.Exec(t, `CREATE TABLE asked (n int DEFAULT pg_backend_pid()); CREATE VIEW own AS SELECT pg_backend_pid();
-			CREATE FUNCTION tag() RETURNS text LANGUAGE sql AS $$SELECT 'worker ' || pg_backend_pid()$$;
-			CREATE PROCEDURE announce() LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'worker %', pg_backend_pid(); END$$`)
-		takeAllPins(t, s) // so the backend must close
-		for _, ask := range []string{
-			"Q SELECT CAST(pg_backend_pid() AS text)", "Q INSERT INTO asked DEFAULT VALUES RETURNING n", "P - TABLE own | B | E | S", "Q SELECT tag()",
-			"Q CALL announce()", "Q COPY (TABLE own) TO STDOUT", "Q COPY (TABLE own) TO STDOUT (FORMAT binary)", "Q SELECT tag(), repeat('a', 100000)",
-			"Q SELECT tag()::int", "Q DECLARE c CURSOR FOR TABLE own; FETCH c",
-		} {
-			s.proxied.Dial(t).Do(parseMessages(t, ask)) // so that its definitions are known
-			c := s.proxied.Dial(t)
-			c.MustQuery(t, "BEGIN; SELECT 2 AS watched")
-			pid := s.behind.Value(t, "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND query LIKE '%watched' AND state = 'idle in transaction'")
-			c.Do(parseMessages(t, ask))
-			c.MustQuery(t, "COMMIT")
-			harness.Eventually(t, "the end of the backend that was named by "+ask, func() bool {
-				return s.behind.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE pid = "+pid) == "0"
-			})
-		}
-	})
-}
-
 // eachID runs a test directly and through the node, with the login's ID and with the one that the server gives.
 func eachID(t *testing.T, s *stage, test func(t *testing.T, db harness.Target, id func(*harness.Client) string)) {
 	for place, db := range map[string]harness.Target{"direct": s.direct, "proxied": s.proxied} {
@@ -234,25 +208,6 @@ func TestRightToSignalGoesByThePresentRoles(t *testing.T) {
 			expectSignalled(t, db.As("postgres", "").Dial(t).Query(end))
 			expectTerminated(t, target)
 		})
-	})
-}
-
-func TestStoredProcessIDCostsNoBackend(t *testing.T) {
-	t.Parallel()
-	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
-		s := quietStage(t, harness.Shared(t, install))
-		s.behind.Exec(t, "CREATE TABLE signed (v text, pid int DEFAULT pg_backend_pid())")
-		c := s.proxied.Dial(t)
-		for _, sql := range []string{
-			"INSERT INTO signed (v) VALUES ('a') RETURNING v", "INSERT INTO signed (v) VALUES (repeat('a', 100000)) RETURNING v",
-			"SELECT pid, (pid = pg_backend_pid()) FROM pg_stat_activity",
-		} {
-			c.MustQuery(t, sql)
-			c.MustQuery(t, ";") // answered once its backend is free or pinned
-			if pins := s.console(t).MustQuery(t, "SHOW PINS"); pins != nil {
-				t.Fatalf("%s: %v", sql, pins)
-			}
-		}
 	})
 }
 

@@ -20,8 +20,6 @@ func (s *server) Send(string, ...string)             { s.queued++ }
 func (s *server) Discard()                           {}
 func (s *server) Rest()                              {}
 func (s *server) Irreplaceable(context.Context) bool { return false }
-func (s *server) Renewable(context.Context) bool     { return false }
-func (s *server) Plenty() bool                       { return false }
 func (s *server) Rouse(context.Context) error        { return nil }
 func (s *server) PinWait(context.Context) error      { return nil }
 func (s *server) StandAlone()                        {}

@@ -102,11 +102,7 @@ type ConnectionLimits struct{ Role, Database int }
 func (p *Pool) FewPins(login backend.Login, server ConnectionLimits) bool {
 	p.mu.Lock()
 	defer p.unlock()
-	return p.fewPins(login, server, 0)
-}
-
-func (p *Pool) fewPins(login backend.Login, server ConnectionLimits, more int) bool {
-	few := func(held, room int) bool { return held+more <= max(room/4, min(1, room-1)) }
+	few := func(held, room int) bool { return held <= max(room/4, min(1, room-1)) }
 	under := func(held int, limits ...int) bool {
 		return !slices.ContainsFunc(limits, func(limit int) bool { return limit > 0 && !few(held, limit-1) })
 	}

@@ -1,4 +1,4 @@
-"""A statement that uses pg_backend_pid() and does not return it costs no backend.
+"""A statement that only logs pg_backend_pid() costs no backend, if the operator has vouched for that function.
 
 Control: a constant in its place.
 """
@@ -15,7 +15,7 @@ FORMS = (
 def case(site):
     server = site.postgres(log_connections="on")
     server.sql("CREATE TABLE log (pid int, what text)", "CREATE FUNCTION log_event(int, text) RETURNS void LANGUAGE sql AS 'INSERT INTO log VALUES ($1, $2)'")
-    node = site.proxy(server, "--max-backends", 24)
+    node = site.proxy(server, "--max-backends", 24, "--plain-functions", "pg_backend_pid")
     clients, logins = [node.wire() for _ in range(30)], []
     for form in FORMS:
         before = server.log().count("connection authorized")

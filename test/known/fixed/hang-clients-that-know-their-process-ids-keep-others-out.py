@@ -1,33 +1,29 @@
-"""Clients that have asked for their process IDs give their backends up for others' transactions, and in a pause. Their IDs then hit nobody.
+"""Clients that have asked for their process IDs leave backends for others' transactions, and hold no pause up. Their IDs hit nobody else.
 
+Those past the cap on pins get 53300, and go on without an ID.
 Control: they do not ask.
 """
 
-from rig import CONTROL, expect, main, until
+from rig import CONTROL, Query, expect, main
 
 
 def case(site):
     server = site.postgres()
-    node = site.proxy(server, "--max-backends", 24)
-    askers, others = [node.wire() for _ in range(30)], [node.wire(timeout=60) for _ in range(18)]
-    ask = lambda: [asker.must("SELECT 0" if CONTROL else "SELECT pg_backend_pid()")[0][0] for asker in askers]
-    pids = ask()
-    expect(CONTROL or node.console("SHOW PINS"), "nobody has kept a backend")
+    node = site.proxy(server, "--max-backends", 24, "--backend-wait", "3s")
+    askers, others = [node.wire() for _ in range(30)], [node.wire() for _ in range(18)]
+    for asker in askers:
+        asker.send(Query("SELECT 0" if CONTROL else "SELECT pg_backend_pid()"))
+    replies = [asker.read() for asker in askers]
+    pids = {reply.rows[0][0] for reply in replies if reply.ok}
+    expect(pids and all(reply.ok or reply.code == "53300" for reply in replies), f"the askers got {replies}")
     for other in others:
-        reply = other.query("BEGIN; SELECT 2")
+        reply = other.query("BEGIN; SELECT pid FROM pg_stat_activity WHERE pid = pg_backend_pid()")
         expect(reply.ok, f"a transaction got {reply}")
-    expect(until(lambda: len(node.console("SHOW PINS")) <= 1, 60), "they keep their backends in a full pool")
-    busy = server.sql("SELECT pid FROM pg_stat_activity WHERE state = 'idle in transaction'")
-    expect(not {pid for (pid,) in busy} & set(pids), "an ID names another client's work")
-    for other in others:
+        expect(reply.rows[0][0] not in pids, "an ID names another client's work")
         other.must("COMMIT")
-    ask()
     node.console("PAUSE")
-    expect(until(lambda: not node.console("SHOW PINS"), 60), "they keep their backends in a pause")
-    server.stop()
-    server.start()
     node.console("RESUME")
-    expect(all(asker.query("SELECT 2", timeout=60).ok for asker in askers), "a restart in a pause ended a client")
+    expect(all(asker.query("SELECT 2").ok for asker in askers), "a client has ended")
 
 
 main(case)

@@ -2,8 +2,7 @@
 stalled server's backend, and fails with 08001 when the standby is promoted. Any other client's insert waits in the node, and succeeds.
 
 Promise: P69 and P20 (rows that are not under way wait, and go on another backend), and backends.md: "new statements wait in the node".
-Cause: upstream/pool/plenty.go, Plenty and leavesRoom look at a pause and at long waits, but not at an outage, so yieldShown (session/shown.go)
-keeps the backend. gate.go, awaitGate holds a pinned client only for a pause or a fence.
+The operator has vouched for pg_backend_pid. Otherwise the client is pinned, and ends with its backend as a direct one does.
 Control: the client does not ask for its ID.
 """
 
@@ -17,7 +16,8 @@ def case(site):
     primary.sql("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
     until(lambda: primary.sql("SELECT FROM pg_stat_replication WHERE sync_state = 'sync'"))
     link = site.relay(primary)
-    node = site.proxy(f"postgres://postgres@{HOST}:{link.port},{HOST}:{standby.port}/postgres?sslmode=disable", "--max-backends", 24, "--connect-timeout", "2s")
+    hosts = f"postgres://postgres@{HOST}:{link.port},{HOST}:{standby.port}/postgres?sslmode=disable"
+    node = site.proxy(hosts, "--max-backends", 24, "--connect-timeout", "2s", "--plain-functions", "pg_backend_pid")
     client = node.wire()
     client.must("INSERT INTO t VALUES (1)")
     client.must("SELECT 2" if CONTROL else "SELECT pg_backend_pid()")

@@ -3,10 +3,7 @@ holds any state. Connected clients' plain SELECTs then get 53300 "too many conne
 refused so ends its session. With five busy clients, 20 of 137 requests failed.
 
 Promise: P48 (a wait for a backend ends with 53300 after 30 s), and backends.md: a limited role's "clients share the backends that it gets".
-Cause: upstream/pool/plan.go, planLimited turns a request away unless some slot returns(), which is false for a listener and for whatever counts
-as a pin. session/save.go, takeSparePin counts the lease as one before it asks the server for the limits, and it stays counted if the answer is no.
-So two transactions that end together look like two lasting pins, and so does a pin that yieldShown would give up in 0.1 s.
-Two brief holders of session advisory locks beside a listener have the same effect.
+The operator has vouched for pg_backend_pid. Otherwise each who asks is pinned, and counts against the limit as a direct client does.
 Control: the transactions select 2 in place of the ID.
 """
 
@@ -19,7 +16,7 @@ from rig import CONTROL, expect, main
 def case(site):
     server = site.postgres()
     server.sql("CREATE ROLE app LOGIN CONNECTION LIMIT 3", "CREATE TABLE t (a int)", "GRANT ALL ON t TO app")
-    node = site.proxy(server, "--max-backends", 24)
+    node = site.proxy(server, "--max-backends", 24, "--plain-functions", "pg_backend_pid")
     listener, *clients = (node.wire("app") for _ in range(7))
     listener.must("LISTEN jobs")
     failures, end = [], time.monotonic() + 15

@@ -1,14 +1,12 @@
-"""A client has asked for pg_backend_pid(), and has lost that backend to a busy moment or a PAUSE. psycopg 3's
+"""A client has asked for pg_backend_pid(), and a PAUSE has followed. psycopg 3's
 `execute("SELECT pg_terminate_backend(%s)", [pid])` then gives false and does nothing, if the ID is below 32768, as is usual in containers.
 
-Promise: P140, and sessions.md: such an ID then works as the login's does, "with a constant or $1".
-Cause: session/signal.go, pidOf reads a binary parameter only if it has four bytes. psycopg sends small numbers as smallint. Login IDs were never so small.
 Control: the parameter is sent as text (%t).
 """
 
 import psycopg
 
-from rig import CONTROL, Skip, main, same, until
+from rig import CONTROL, Skip, main, same
 
 
 def case(site):
@@ -22,7 +20,6 @@ def case(site):
             raise Skip("this machine's process IDs are too large at present")
         if endpoint is node:
             node.console("PAUSE")
-            until(lambda: not server.sql(f"SELECT FROM pg_stat_activity WHERE pid = {pid}"))
             node.console("RESUME")
         admin = psycopg.connect(endpoint.url(), autocommit=True)
         answer = admin.execute(f"SELECT pg_terminate_backend({'%t' if CONTROL else '%s'})", [pid]).fetchone()

@@ -1,5 +1,6 @@
 """Idle clients that have asked for their process IDs outlive a restart of the server.
 
+The operator has vouched for pg_backend_pid. Otherwise the client is pinned, and ends with its backend as a direct one does.
 Control: they send SELECT 1.
 """
 
@@ -9,7 +10,7 @@ from rig import CONTROL, expect, main, until
 def case(site):
     server = site.postgres()
     server.sql("CREATE TABLE t (n int)")
-    node = site.proxy(server)
+    node = site.proxy(server, "--plain-functions", "pg_backend_pid")
     clients = [node.wire() for _ in range(10)]
     for client in clients:
         client.must("SELECT 1" if CONTROL else "SELECT pg_backend_pid()")

@@ -1,8 +1,7 @@
 """A client has once asked for pg_backend_pid(), and later idles behind COMMIT AND CHAIN. The server restarts within a PAUSE.
 The client is ended with 57P01, although its block is empty and it has no state.
 
-Promise: P100 (a restart in a pause fails no statement), and sessions.md: that pin lasts only until "the node is paused".
-Cause: session/gate.go, reopening tests s.holds != 0 and not hasPinnedState(); yieldShown and outliveShown (shown.go) need between().
+The operator has vouched for pg_backend_pid. Otherwise the client is pinned, and ends with its backend as a direct one does.
 Control: the client does not ask for its ID.
 """
 
@@ -12,7 +11,7 @@ from rig import CONTROL, expect, main
 def case(site):
     server = site.postgres()
     server.sql("CREATE TABLE t (a int)")
-    node = site.proxy(server, "--max-backends", 24)
+    node = site.proxy(server, "--max-backends", 24, "--plain-functions", "pg_backend_pid")
     client = node.wire()
     if not CONTROL:
         client.must("SELECT pg_backend_pid()")

@@ -16,7 +16,8 @@ def case(site):
         client.must("SET log_statement = ddl")
         client.must(";")  # answered once the backend is free again
 
-    pid = busy.must("BEGIN; SET work_mem = '5MB'; INSERT INTO note VALUES (1) RETURNING pg_backend_pid()")[0][0]
+    busy.must("BEGIN; SET work_mem = '5MB'; INSERT INTO note VALUES (1)")
+    pid = busy.must("SELECT pid FROM pg_stat_activity WHERE pid = pg_backend_pid()")[0][0]
     server.sql(
         "REVOKE SET ON PARAMETER log_statement FROM app",
         # An idle backend that still has the setting would serve.

@@ -1,10 +1,8 @@
 """An idle client has once asked for pg_backend_pid(). The synchronous standby is promoted, and the primary is stopped at once.
 That client is ended with 57P01. One that never asked goes on at the new primary.
 
-Promise: P66 (idle clients keep their connections), and sessions.md: that pin is given up at no cost.
-Cause: session/shown.go, wasTerminated takes the stop for a pg_terminate_backend if the server that answers its query has been up for longer.
-It does not check that this is the same server, and a promoted standby always has.
-Control: the client does not ask for its ID. The node must find the new primary within 0.1 s: the bug showed in 9 runs of 10.
+The operator has vouched for pg_backend_pid. Otherwise the client is pinned, and ends with its backend as a direct one does.
+Control: the client does not ask for its ID.
 """
 
 import time
@@ -18,7 +16,7 @@ def case(site):
     standby = primary.backup(standby=True).start()
     primary.sql("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
     until(lambda: primary.sql("SELECT FROM pg_stat_replication WHERE sync_state = 'sync'"))
-    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{standby.port}/postgres?sslmode=disable", "--max-backends", 24)
+    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{standby.port}/postgres?sslmode=disable", "--max-backends", 24, "--plain-functions", "pg_backend_pid")
     client, other = node.wire(), node.wire()
     client.must("TABLE t" if CONTROL else "SELECT pg_backend_pid()")
     other.must("TABLE t")

@@ -2,7 +2,6 @@
 Directly it gets 57P01. Through a node it gets 08007, which says that the outcome is unknown.
 
 Control: the query runs in a transaction.
-Shows by chance.
 """
 
 from rig import CONTROL, Query, main, same, until
