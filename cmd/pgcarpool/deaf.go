@@ -10,7 +10,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/operate/admin"
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // A deaf process is of a version that neither gives nor takes directives. It does take the console's commands.
@@ -53,7 +53,7 @@ func (n *node) watchDeaf(deaf []int) {
 			if u.hosts.FindRivals(ctx).Unpromoted {
 				_ = n.expel(ctx)
 			} else if u.pool.Down() && !u.hosts.Config().Standby {
-				_ = n.expelStrays(ctx, deaf, u.name, func() backend.Place { return u.hosts.Memory().Place })
+				_ = n.expelStrays(ctx, deaf, u.name, func() primary.Place { return u.hosts.Memory().Place })
 			}
 		}
 	}
@@ -63,7 +63,7 @@ func (n *node) watchDeaf(deaf []int) {
 const strayLimit = 3 * time.Second
 
 // expelStrays ends the older processes if a deaf one stays elsewhere.
-func (n *node) expelStrays(ctx context.Context, deaf []int, upstream string, own func() backend.Place) error {
+func (n *node) expelStrays(ctx context.Context, deaf []int, upstream string, own func() primary.Place) error {
 	strays := func(other upgrade.Answer[map[string]legacy]) bool {
 		at, place := other.Reply[upstream].Memory.Place, own()
 		return slices.Contains(deaf, other.PID) && at.Address != "" && (at.Address != place.Address || at.System != "" && at != place)

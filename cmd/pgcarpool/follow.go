@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // follows reports whether a newer process directs this one.
@@ -98,7 +98,7 @@ func (n *node) followSettings() {
 	}
 }
 
-func (n *node) followPrimary(u *upstream, a backend.Appointment) {
+func (n *node) followPrimary(u *upstream, a primary.Appointment) {
 	if !u.pool.Follow(a) || a.Address == "" || u.hosts.Lists(a.Address) {
 		return
 	}

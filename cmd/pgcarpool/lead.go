@@ -10,7 +10,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // The newest process leads: it chooses each primary and reads the settings first, and waits until the others have
@@ -23,7 +23,7 @@ type directive struct {
 	Kin  []int // the process IDs
 
 	Upstream    string
-	Appointment backend.Appointment
+	Appointment primary.Appointment
 
 	Settings map[string]string
 	Unread   bool // the leader has not read the files now, so they may hold what no reload has taken
@@ -126,9 +126,9 @@ func (n *node) direct(ctx context.Context, d directive) (deaf []int, _ error) {
 	return deaf, err
 }
 
-func (n *node) herald(upstream string) backend.Herald {
-	var last backend.Appointment // calls do not overlap
-	return func(ctx context.Context, a backend.Appointment) error {
+func (n *node) herald(upstream string) primary.Herald {
+	var last primary.Appointment // calls do not overlap
+	return func(ctx context.Context, a primary.Appointment) error {
 		if a.Place != last.Place && last.Address != "" {
 			n.announced.Store(time.Now().UnixNano())
 		}
@@ -139,6 +139,6 @@ func (n *node) herald(upstream string) backend.Herald {
 		if err != nil || len(deaf) == 0 || a.Address == "" {
 			return err
 		}
-		return n.expelStrays(ctx, deaf, upstream, func() backend.Place { return a.Place })
+		return n.expelStrays(ctx, deaf, upstream, func() primary.Place { return a.Place })
 	}
 }

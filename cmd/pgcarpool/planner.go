@@ -11,6 +11,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // asClient has the flags of the commands that judge a client's statements.
@@ -29,14 +30,14 @@ func (cmd *asClient) settings() settings.Set {
 
 // planner is the engine that a node would run for its default upstream.
 type planner struct {
-	hosts  *backend.Upstream
+	hosts  *primary.Upstream
 	pool   *pool.Pool
 	engine *merge.Engine
 }
 
 func (cmd *asClient) open(ctx context.Context) (p planner, err error) {
 	log, metrics := errorLog(&cmd.Config), prometheus.NewRegistry()
-	if p.hosts, err = backend.NewUpstream(cmd.Backend, log); err != nil {
+	if p.hosts, err = primary.NewUpstream(cmd.Backend, log); err != nil {
 		return p, err
 	}
 	// The pool would wait for a database that is down.

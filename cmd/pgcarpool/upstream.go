@@ -12,9 +12,9 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 	"github.com/pgcarpool/pgcarpool/internal/session"
 	"github.com/pgcarpool/pgcarpool/internal/session/notify"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // upstream is all that serves one cluster, or one set of standbys. A row goes from sessions to engine, and out on a
@@ -23,7 +23,7 @@ type upstream struct {
 	siblings []*upstream // all of the process, with this one
 
 	name     string
-	hosts    *backend.Upstream
+	hosts    *primary.Upstream
 	pool     *pool.Pool
 	barrier  *barrier.Barrier
 	engine   *merge.Engine
@@ -45,7 +45,7 @@ func (n *node) newUpstream(cfg *config.Config, among int, inherited map[string]l
 		n.allMetrics = append(n.allMetrics, own)
 		u.metrics, u.log = prometheus.WrapRegistererWith(prometheus.Labels{"upstream": cfg.Name}, own), n.log.With("upstream", cfg.Name)
 	}
-	if u.hosts, err = backend.NewUpstream(cfg.Backend, u.log); err != nil {
+	if u.hosts, err = primary.NewUpstream(cfg.Backend, u.log); err != nil {
 		return nil, err
 	}
 	if u.recall(inherited); !cfg.Backend.Standby {

@@ -14,13 +14,14 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestPanicInAStudyRefusesOnlyThatForm(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		db, quiet, reg := pg.NewDatabase(t), slog.New(slog.DiscardHandler), prometheus.NewRegistry()
-		upstream, err := backend.NewUpstream(backend.DefaultConfig(pg.URL), quiet)
+		upstream, err := primary.NewUpstream(backend.DefaultConfig(pg.URL), quiet)
 		harness.Must(t, err)
 		p, err := pool.New(pool.DefaultConfig(), upstream, reg, quiet)
 		harness.Must(t, err)

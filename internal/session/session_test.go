@@ -26,6 +26,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
@@ -49,7 +50,7 @@ func newRig(t *testing.T, setup ...string) *rig { return newRigOn(t, harness.New
 func newRigOn(t *testing.T, pg *harness.Postgres, setup ...string) *rig {
 	db := pg.NewDatabase(t, setup...)
 	log, reg := slog.New(slog.NewTextHandler(t.Output(), nil)), prometheus.NewRegistry()
-	upstream, err := backend.NewUpstream(backend.DefaultConfig(pg.URL), log)
+	upstream, err := primary.NewUpstream(backend.DefaultConfig(pg.URL), log)
 	harness.Must(t, err)
 	p, err := pool.New(pool.DefaultConfig(), upstream, reg, log)
 	harness.Must(t, err)

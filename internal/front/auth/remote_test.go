@@ -19,6 +19,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
@@ -47,7 +48,7 @@ func withCertificate(t *testing.T, config auth.Config) auth.Config {
 // serveRemote runs a gate with default rules, to which all clients are remote.
 func serveRemote(t *testing.T, url string) (addr string) {
 	log := slog.New(slog.DiscardHandler)
-	upstream, err := backend.NewUpstream(backend.DefaultConfig(url), log)
+	upstream, err := primary.NewUpstream(backend.DefaultConfig(url), log)
 	harness.Must(t, err)
 	p, err := pool.New(pool.DefaultConfig(), upstream, prometheus.NewRegistry(), log)
 	harness.Must(t, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
@@ -18,7 +19,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 // newRow returns a backend, and a row of the table t that runs sql.
 func newRow(t *testing.T, db harness.Target, sql string) (*Backend, *Row) {
-	upstream, err := backend.NewUpstream(backend.DefaultConfig(db.URL()), slog.New(slog.DiscardHandler))
+	upstream, err := primary.NewUpstream(backend.DefaultConfig(db.URL()), slog.New(slog.DiscardHandler))
 	harness.Must(t, err)
 	conn, err := upstream.Dial(t.Context(), upstream.Own(), backend.General)
 	harness.Must(t, err)

@@ -13,11 +13,12 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // Adviser has the parts of a node that serves no client.
 type Adviser struct {
-	Upstream *backend.Upstream
+	Upstream *primary.Upstream
 	Pool     *pool.Pool
 	Engine   *merge.Engine
 	Settings settings.Set  // that clients are taken to have

@@ -15,8 +15,8 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/front/auth"
 	"github.com/pgcarpool/pgcarpool/internal/front/listener"
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // Verdict grades a finding.
@@ -59,7 +59,7 @@ func Run(cfg *config.Config, nodes int, limit time.Duration, log *slog.Logger) [
 }
 
 func oneUpstream(ctx context.Context, cfg *config.Config, nodes int, log *slog.Logger) (findings []Finding) {
-	upstream, err := backend.NewUpstream(cfg.Backend, log)
+	upstream, err := primary.NewUpstream(cfg.Backend, log)
 	if err != nil {
 		return append(findings, subject("settings").is(Failed, "%v", err))
 	}
@@ -120,7 +120,7 @@ func listeners(cfg *config.Config) Finding {
 const clientLogins subject = "clients' logins"
 
 // logins tests the certificate, the host rules and the password look-up.
-func logins(ctx context.Context, cfg *config.Config, upstream *backend.Upstream, log *slog.Logger) []Finding {
+func logins(ctx context.Context, cfg *config.Config, upstream *primary.Upstream, log *slog.Logger) []Finding {
 	const s = clientLogins
 	metrics := prometheus.NewRegistry()
 	backends, err := pool.New(cfg.Pool, upstream, metrics, log)

@@ -10,6 +10,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/front/auth"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // Hardened databases withhold the statistics views, so this calls the functions behind them. Other roles' backends
@@ -47,7 +48,7 @@ type database struct {
 	pool.Connections
 }
 
-func inspect(ctx context.Context, upstream *backend.Upstream) (database, error) {
+func inspect(ctx context.Context, upstream *primary.Upstream) (database, error) {
 	conn, err := upstream.Dial(ctx, upstream.Own(), backend.Own)
 	if err != nil {
 		return database{}, err

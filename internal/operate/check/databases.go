@@ -7,12 +7,13 @@ import (
 	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 const databasesSQL = `SELECT datname FROM pg_catalog.pg_database WHERE datallowconn AND NOT datistemplate ORDER BY 1`
 
 // eachDatabase runs the tests of what is each database's own, wherever the upstream URL's user may enter.
-func eachDatabase(ctx context.Context, upstream *backend.Upstream, vouched []string) (findings []Finding) {
+func eachDatabase(ctx context.Context, upstream *primary.Upstream, vouched []string) (findings []Finding) {
 	var databases [][]string
 	err := visit(ctx, upstream, upstream.Own().Database, func(conn *backend.Conn) (err error) {
 		databases, err = conn.Query(ctx, databasesSQL)
@@ -49,7 +50,7 @@ func eachDatabase(ctx context.Context, upstream *backend.Upstream, vouched []str
 }
 
 // visit logs in to a database as the upstream URL's user.
-func visit(ctx context.Context, upstream *backend.Upstream, database string, do func(*backend.Conn) error) error {
+func visit(ctx context.Context, upstream *primary.Upstream, database string, do func(*backend.Conn) error) error {
 	login := upstream.Own()
 	login.Database = database
 	conn, err := upstream.Dial(ctx, login, backend.Own)

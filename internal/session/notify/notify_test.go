@@ -18,6 +18,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
@@ -34,7 +35,7 @@ func eachSite(t *testing.T, test func(t *testing.T, s site)) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		log, db := slog.New(slog.DiscardHandler), pg.NewDatabase(t)
-		upstream, err := backend.NewUpstream(backend.DefaultConfig(pg.URL), log)
+		upstream, err := primary.NewUpstream(backend.DefaultConfig(pg.URL), log)
 		harness.Must(t, err)
 		p, err := pool.New(pool.DefaultConfig(), upstream, prometheus.NewRegistry(), log)
 		harness.Must(t, err)

@@ -19,12 +19,13 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // Barrier serves one node. It is safe for concurrent use.
 type Barrier struct {
 	pool                  *pool.Pool
-	upstream              *backend.Upstream
+	upstream              *primary.Upstream
 	marks, looks, commits lane
 	applies               lane                      // commits at remote_apply. It takes turns with commits for the one backend
 	committing            atomic.Pointer[time.Time] // since when; nil between rounds
@@ -32,7 +33,7 @@ type Barrier struct {
 }
 
 // New returns a Barrier.
-func New(p *pool.Pool, u *backend.Upstream, reg prometheus.Registerer) *Barrier {
+func New(p *pool.Pool, u *primary.Upstream, reg prometheus.Registerer) *Barrier {
 	b := &Barrier{pool: p, upstream: u, count: promauto.With(reg).NewCounter(prometheus.CounterOpts{
 		Name: "pgcarpool_barriers_total", Help: "Commits of the node's own, each of which makes some clients' commits durable.",
 	})}

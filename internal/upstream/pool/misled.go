@@ -7,11 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
-// Told is the last backend.Moment at which a client may have learnt of a commit. The zero value is never.
+// Told is the last primary.Moment at which a client may have learnt of a commit. The zero value is never.
 type Told struct{ moment atomic.Uint64 }
 
 // Tell must come before each reply to a client. Once a pause has taken hold, replies bring nothing new from the server.
@@ -38,7 +37,7 @@ func (p *Pool) evictMisled() {
 	since, evicted := p.upstream.TakeDoubt(p.stillSince.Load() != 0), 0
 	for _, g := range p.groups {
 		evicted -= g.leaving
-		p.evict(g, func(m *member) bool { return since != 0 && backend.Moment(m.told.moment.Load()) >= since })
+		p.evict(g, func(m *member) bool { return since != 0 && primary.Moment(m.told.moment.Load()) >= since })
 		evicted += g.leaving
 	}
 	if evicted > 0 {

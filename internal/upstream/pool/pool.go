@@ -33,7 +33,7 @@ import (
 // on. One queue for all would let a login that cannot open backends, after its
 // password has changed, stop everyone behind it.
 type Pool struct {
-	upstream   *backend.Upstream
+	upstream   *primary.Upstream
 	log        *slog.Logger
 	metrics    metrics
 	monitor    *primary.Monitor
@@ -89,7 +89,7 @@ type Pool struct {
 }
 
 // New starts a pool. It does not wait for the primary; see Ready.
-func New(config Config, upstream *backend.Upstream, reg prometheus.Registerer, log *slog.Logger) (*Pool, error) {
+func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, log *slog.Logger) (*Pool, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
@@ -41,7 +42,7 @@ func startOn(t testing.TB, pg *harness.Postgres, size int) (*pool.Pool, backend.
 	t.Helper()
 	db := pg.NewDatabase(t)
 	log := slog.New(slog.NewTextHandler(t.Output(), nil))
-	upstream, err := backend.NewUpstream(backend.DefaultConfig(pg.URL), log)
+	upstream, err := primary.NewUpstream(backend.DefaultConfig(pg.URL), log)
 	harness.Must(t, err)
 	config := pool.DefaultConfig()
 	config.MaxBackends, config.PauseTimeout = size, 0
@@ -353,7 +354,7 @@ func TestUnreadLogHoldsUpNoLease(t *testing.T) {
 	t.Parallel()
 	out := stuckLog{make(chan struct{}), make(chan struct{})}
 	log := slog.New(slog.NewTextHandler(out, nil))
-	upstream, err := backend.NewUpstream(backend.DefaultConfig(harness.Newest(t).URL), slog.New(slog.DiscardHandler))
+	upstream, err := primary.NewUpstream(backend.DefaultConfig(harness.Newest(t).URL), slog.New(slog.DiscardHandler))
 	harness.Must(t, err)
 	p, err := pool.New(pool.DefaultConfig(), upstream, prometheus.NewRegistry(), log)
 	harness.Must(t, err)

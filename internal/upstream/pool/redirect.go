@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 var (
@@ -17,7 +17,7 @@ var (
 )
 
 // VetHosts returns an error if a change of upstream would take a working primary from running statements.
-func (p *Pool) VetHosts(change backend.Change) error {
+func (p *Pool) VetHosts(change primary.Change) error {
 	if change.DropsPrimary() && !p.Paused() && !p.Down() {
 		return fmt.Errorf("upstream: the node is using %s; keep that host listed, or PAUSE first", p.upstream.Primary())
 	}
@@ -25,7 +25,7 @@ func (p *Pool) VetHosts(change backend.Change) error {
 }
 
 // ChangeHosts applies a change of upstream. No transaction begins afterwards on a host that it drops.
-func (p *Pool) ChangeHosts(change backend.Change) {
+func (p *Pool) ChangeHosts(change primary.Change) {
 	p.mu.Lock()
 	defer p.unlock()
 	drops := change.DropsPrimary()
@@ -37,7 +37,7 @@ func (p *Pool) ChangeHosts(change backend.Change) {
 }
 
 // Follow takes the choice of the node's newest process. No commit is confirmed afterwards on any other server.
-func (p *Pool) Follow(a backend.Appointment) (deposed bool) {
+func (p *Pool) Follow(a primary.Appointment) (deposed bool) {
 	p.mu.Lock()
 	defer p.unlock()
 	if !p.upstream.Follow(a) {

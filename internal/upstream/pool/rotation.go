@@ -6,6 +6,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // After an upgrade, only the newest process takes logins. It tells the others which secrets work, and they try one once theirs is refused.
@@ -40,7 +41,7 @@ func (p *Pool) Hear(a Accepted) {
 
 // logInOrRotate makes d's login, if need be with the secret that its group has heard of. The group's clients then stand as
 // they do once one has brought a newer secret.
-func (p *Pool) logInOrRotate(d *dial, options backend.DialOptions) (*backend.Conn, error) {
+func (p *Pool) logInOrRotate(d *dial, options primary.DialOptions) (*backend.Conn, error) {
 	conn, err := p.upstream.DialWith(p.ctx, d.login, d.slot.kind, options)
 	if d.request.fresh || !wire.HasCode(err, "28P01") && !wire.HasCode(err, "28000") {
 		return conn, err
