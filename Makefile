@@ -20,14 +20,17 @@ soak: build
 # The black-box tests build the proxy themselves, which Go's test cache cannot see.
 # Each runs a server, a node and many clients, which together keep about three cores busy. Vetting is left to lint.
 PARALLEL ?= $(shell echo $$(( $$(nproc) / 3 + 2 )))
-GO_TEST = scripts/with-postgres go test -vet=off -p 3 -parallel $(PARALLEL) -count=1 -timeout=60m
-LONG = ^($(shell grep -v '^\#' test/long.txt | xargs | tr ' ' '|'))$$
+PACKAGES_AT_ONCE ?= 3
+GO_TEST = scripts/with-postgres go test -vet=off -p $(PACKAGES_AT_ONCE) -parallel $(PARALLEL) -count=1 -timeout=60m
+LONG_NAMES = $(shell grep -v '^\#' test/long.txt | xargs | tr ' ' '|')
+LONG = ^($(LONG_NAMES))$$
 test:
 	$(GO_TEST) -skip '$(LONG)' ./...
 
-# The longest package goes first.
+# Only the packages that have such tests are linked. The longest go first.
+LONG_FILES = $(shell grep -rlE --include='*_test.go' --exclude-dir=drivers --exclude-dir=packaging '^func ($(LONG_NAMES))\b' cmd internal test)
 test-long:
-	$(GO_TEST) -run '$(LONG)' ./test/merging ./...
+	$(GO_TEST) -run '$(LONG)' ./test/merging ./test/sessions ./test/campaigns $(addprefix ./,$(sort $(dir $(LONG_FILES))))
 
 # The tests of merging for further servers: fewer seeds, no pairs of cases, and no PostGIS.
 test-versions:
@@ -39,7 +42,7 @@ test-race:
 	$(GO_TEST) -race ./internal/... ./cmd/...
 	rm -rf $(RACE)
 	go build -race -o $(RACE)/ ./cmd/pgcarpool
-	PGCARPOOL_TEST_BINARY=$(RACE)/pgcarpool GORACE=log_path=$(RACE)/report $(GO_TEST) -run '^TestShortCampaign$$' ./test/faults
+	PGCARPOOL_TEST_BINARY=$(RACE)/pgcarpool GORACE=log_path=$(RACE)/report $(GO_TEST) -run '^TestShortCampaign$$' ./test/campaigns
 	! grep -r --include='report.*' '' $(RACE)
 
 test-drivers:
@@ -52,7 +55,7 @@ test-packaging:
 
 # Runs the cases of fixed and open bugs. Needs what test-packaging does, and Debian's python3 with psycopg 2 and 3 and asyncpg.
 test-known: build
-	test/known/run
+	test/known/run $(KNOWN_FLAGS)
 
 lint:
 	go vet -tags drivers,packaging ./...

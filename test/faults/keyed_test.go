@@ -10,8 +10,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-func TestShortCampaignWithUpdates(t *testing.T) { runCampaign(t, "increment", "heartbeat") }
-
 // A write whose commit's reply is lost is uncertain. Sent again, it would add twice, or say that there was no row.
 func TestLostKeyedWriteIsNotSentAgain(t *testing.T) {
 	t.Parallel()

@@ -9,10 +9,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-func TestShortCampaignWithUnits(t *testing.T) { runCampaign(t, "outbox", "three-rows") }
-
-func TestShortCampaignWithDeletes(t *testing.T) { runCampaign(t, "dequeue", "with") }
-
 // None of a unit's statements is acknowledged before its commit, and it is not sent again if that is in doubt.
 func TestLostUnitIsNotSentAgain(t *testing.T) {
 	t.Parallel()

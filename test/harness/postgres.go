@@ -74,6 +74,7 @@ func Shared(t testing.TB, install localpg.Install) *Postgres {
 // StartPostgres starts a server for this test alone.
 func StartPostgres(t testing.TB, options localpg.Options) *Postgres {
 	t.Helper()
+	takeSlot(t)
 	pg, err := startPostgres(options)
 	Must(t, err)
 	t.Cleanup(func() { Must(t, pg.Stop()) })
@@ -111,6 +112,7 @@ func (pg *Postgres) NewTwins(t testing.TB, setup ...string) (Target, Target) {
 
 func (pg *Postgres) copyDatabase(t testing.TB, template string) Target {
 	t.Helper()
+	takeSlot(t)
 	db := pg.Admin()
 	db.Database = fmt.Sprintf("test_%05d", pg.databases.Add(1))
 	Must(t, pg.Exec(t.Context(), "CREATE DATABASE "+db.Database+" TEMPLATE "+template))

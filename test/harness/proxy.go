@@ -33,7 +33,7 @@ type Proxy struct {
 }
 
 var (
-	httpClient   = &http.Client{Timeout: Patience}
+	httpClient   = &http.Client{Timeout: Patience, Transport: &http.Transport{DisableCompression: true}}
 	crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*(msg=|"msg":)"(http: )?panic )`)
 )
 
@@ -50,6 +50,7 @@ func StartProxy(t testing.TB, upstream string, args ...string) *Proxy {
 // process is killed; a panic in its log fails the test, and a failed test shows the log.
 func NewProxy(t testing.TB, upstream string, args ...string) *Proxy {
 	t.Helper()
+	takeSlot(t)
 	p := &Proxy{Addr: FreeAddr(t), HTTP: FreeAddr(t), logPath: filepath.Join(t.TempDir(), "pgcarpool.log")}
 	p.Args = append([]string{"serve", "--upstream", upstream, "--listen", p.Addr, "--http", p.HTTP}, args...)
 	t.Cleanup(func() {

@@ -1,4 +1,5 @@
-package faults
+// Package campaigns runs short fault campaigns, one at a time. As a package of their own they run beside the other tests of faults.
+package campaigns
 
 import (
 	"testing"
@@ -10,12 +11,20 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
+func TestMain(m *testing.M) { harness.Main(m) }
+
 // Two rounds of "carpoolbench faults", sized for two cores.
 func TestShortCampaign(t *testing.T) { runCampaign(t, "nokey", "counter") }
 
 func TestShortCampaignWithTriggers(t *testing.T) { runCampaign(t, "audited", "tallied") }
 
 func TestShortCampaignWithCalls(t *testing.T) { runCampaign(t, "appended", "looked-up") }
+
+func TestShortCampaignWithUpdates(t *testing.T) { runCampaign(t, "increment", "heartbeat") }
+
+func TestShortCampaignWithUnits(t *testing.T) { runCampaign(t, "outbox", "three-rows") }
+
+func TestShortCampaignWithDeletes(t *testing.T) { runCampaign(t, "dequeue", "with") }
 
 func runCampaign(t *testing.T, forms ...string) {
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
