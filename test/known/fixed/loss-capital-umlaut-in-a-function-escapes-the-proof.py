@@ -33,7 +33,7 @@ def with_locale(site):
 
 def case(site):
     with_locale(site)
-    server = site.postgres(wal_writer_delay="10s", autovacuum="off")
+    server = site.postgres(initdb=["--locale=C"], wal_writer_delay="10s", autovacuum="off")
     server.sql("CREATE DATABASE werk TEMPLATE template0 ENCODING LATIN1 LOCALE 'de_DE'")
     server.sql(
         "SET synchronous_commit = on",
