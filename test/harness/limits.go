@@ -1,13 +1,17 @@
 package harness
 
-import "testing"
+import (
+	_ "embed"
+	"strings"
+	"testing"
+)
 
 // patientLimits are a Proxy's unless its test gives others. Under the defaults a node rightly merges less when the machine
 // stalls, so no test could demand that rows merge. Package merge tests the defaults on a fake clock.
-var patientLimits = []string{
-	"PGCARPOOL_STUDY_WAIT=25s", "PGCARPOOL_FLUSH_STATEMENT_TIMEOUT=25s", "PGCARPOOL_SLOW_FLUSH=10s",
-	"PGCARPOOL_PAUSE_TIMEOUT=10m",
-}
+var patientLimits = strings.Fields(patientEnv)
+
+//go:embed patient.env
+var patientEnv string // test/known reads it too
 
 // noPredecessor spares the first PAUSE of a Proxy's first start its wait for a killed node's statements.
 const noPredecessor = "PGCARPOOL_ORPHAN_WAIT=0s"
