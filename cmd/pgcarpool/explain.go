@@ -8,8 +8,10 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -84,5 +86,13 @@ func (cmd *explainCommand) explain() (merge.Explanation, error) {
 	own := p.hosts.Own()
 	leave := p.pool.Join(own, new(pool.Told), func() {})
 	defer leave()
-	return p.engine.Explain(ctx, backend.Login{Database: own.Database, User: own.User}, cmd.settings(), cmd.Statement)
+	x, err := p.engine.Explain(ctx, backend.Login{Database: own.Database, User: own.User}, cmd.settings(), cmd.Statement)
+	if roles := cmd.Session.OwnBackend; cmd.Session.GivesOwnBackend(own.User) {
+		x.Causes = append(x.Causes, &plan.Refusal{
+			Reason: fmt.Sprintf("own-backend gives each client of role %q a backend of its own", own.User), Hint: "Write as a role that is not in own-backend.",
+		})
+	} else if len(roles) > 0 {
+		x.Limits = append(x.Limits, "It does not merge for the roles in own-backend: "+strings.Join(roles, ", ")+".")
+	}
+	return x, err
 }

@@ -24,7 +24,7 @@ func (s *session) noteLurking() {
 	attaches := func(v *plain.Verdict) bool {
 		return v.Kinds.Has(plain.Attaches|plain.Latent|plain.Lingers) || v.Kinds.Has(plain.Unseen) && (!v.Unread || s.owns())
 	}
-	if s.holds&(carry.Owner|carry.Temporary|carry.Unread) == 0 {
+	if s.holds&(carry.Owns|carry.Temporary|carry.Unread) == 0 {
 		s.lurking = nothingLurks
 	} else if s.lurking == nothingLurks && slices.ContainsFunc(s.link.work.reach.verdicts, attaches) {
 		s.lurking = mayLurk

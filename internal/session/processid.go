@@ -13,7 +13,7 @@ var callsPID = plain.Cause{Why: "may call pg_backend_pid(), which must name this
 
 // keepProcessID follows a transaction. Its pin was taken ahead, unless the call has been defined since the proof.
 func (s *session) keepProcessID() {
-	if s.link.work.reach.Kinds.Has(plain.KnowsPID) {
+	if s.link.work.reach.Kinds.Has(plain.KnowsPID) && !s.hasOwnBackend() {
 		s.holds |= carry.ProcessID
 	}
 }

@@ -15,7 +15,7 @@ import (
 const glance = time.Millisecond
 
 func (s *session) listensAlone() bool {
-	return s.holds&carry.Listening != 0 || s.listener == nil && s.m.pool.HasOnePlace(s.client.Login)
+	return s.holds&carry.Hears != 0 || s.listener == nil && s.m.pool.HasOnePlace(s.client.Login)
 }
 
 // hubIsShutOut has the hub listen on a backend's channels, unless a limit keeps that waiting for a place such as this client's.
@@ -44,7 +44,7 @@ func (s *session) keepChannels(listed []string) {
 
 // relayNotifications gives such a client those that its backend has sent.
 func (s *session) relayNotifications() {
-	if s.holds&carry.Listening != 0 {
+	if s.holds&carry.Hears != 0 {
 		s.out = append(s.out, s.takeReceived()...)
 	}
 }

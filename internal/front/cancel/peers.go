@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -42,6 +44,26 @@ func (c Config) Validate() error {
 		}
 	}
 	return nil
+}
+
+// forwardToEach forwards to some peers at once. The outcome is "" if there is none.
+func (r *Registry) forwardToEach(ctx context.Context, peers []string, key Key) (outcome string) {
+	key.PID |= forwarded
+	var forwarding sync.WaitGroup
+	var failed atomic.Bool
+	for _, peer := range peers {
+		outcome = "forwarded"
+		forwarding.Go(func() {
+			if err := r.forward(ctx, peer, key); err != nil {
+				r.log.Warn("cannot forward a cancel request", "peer", peer, "error", err)
+				failed.Store(true)
+			}
+		})
+	}
+	if forwarding.Wait(); failed.Load() {
+		return "forward_failed"
+	}
+	return outcome
 }
 
 // forward sends the request to peer and waits for it to hang up. A client

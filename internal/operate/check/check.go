@@ -3,6 +3,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -77,6 +78,7 @@ func oneUpstream(ctx context.Context, cfg *config.Config, nodes int, log *slog.L
 		findings = append(findings, db.durability(), db.checkpoints(), db.failover())
 	}
 	findings = append(findings, db.budget(nodes, cfg.Pool.MaxBackends))
+	findings = append(findings, ownBackends(ctx, upstream, cfg.Session.OwnBackend, cmp.Or(cfg.Pool.MaxBackends, pool.Share(db.Connections, nodes)))...)
 	findings = append(findings, db.routes(cfg.Auth.Databases)...)
 	return append(findings, eachDatabase(ctx, upstream, cfg.Session.PlainFunctions)...)
 }

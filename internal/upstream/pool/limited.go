@@ -24,3 +24,23 @@ func (p *Pool) FitsLimit(login backend.Login) (fits, reached bool) {
 	within := func(limit int) bool { return limit <= 0 || g.members.Len() <= limit }
 	return max(role, database) > 0 && within(role) && within(database), g.limited() && time.Since(g.retry) < lastBackoff
 }
+
+// HasRoomForPin reports whether a backend of a login could be pinned now.
+func (p *Pool) HasRoomForPin(login backend.Login) bool {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.mayPin(p.group(login))
+}
+
+// RefusalOfPin returns the error that Lease.Pin would give such a backend now, or nil.
+func (p *Pool) RefusalOfPin(login backend.Login) error {
+	p.mu.Lock()
+	defer p.unlock()
+	if g := p.group(login); !p.mayPin(g) {
+		return p.refusePin(g)
+	}
+	return nil
+}
+
+// MostPins returns how many backends of one login may be pinned, in a budget of a size.
+func MostPins(size int) int { return (&budget{size: size}).maxHeld(false) }

@@ -1,0 +1,71 @@
+package session
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+)
+
+// A client of a role in own-backend gets a backend that logs in as it did, and is that one's owner until it leaves. None of
+// its state is ever moved: its statements, channels and sequence values stay where it has made them.
+
+// AllRoles stands for every role in Config.OwnBackend.
+const AllRoles = "*"
+
+// GivesOwnBackend reports whether the clients that log in as a role each get a backend.
+func (c Config) GivesOwnBackend(role string) bool {
+	return slices.Contains(c.OwnBackend, role) || slices.Contains(c.OwnBackend, AllRoles)
+}
+
+func (s *session) hasOwnBackend() bool { return s.holds&carry.OwnBackend != 0 }
+
+// backendIsNeeded reports whether a client that idles behind a Parse should end its lease. An own backend holds up only a pause.
+func (s *session) backendIsNeeded() bool {
+	if s.hasOwnBackend() {
+		return s.m.pool.Paused()
+	}
+	return s.m.pool.Needed()
+}
+
+// takeOwnBackend is part of the login. An error is for the client.
+func (s *session) takeOwnBackend() error {
+	err := s.awaitRoomForPin()
+	if err == nil {
+		err = s.attachNew()
+	}
+	if err == nil {
+		err = s.lease.CountNow()
+	}
+	if pool.IsPinCap(err) {
+		s.m.metrics.ownBackends.refused.Inc()
+		e := asServerError(err).WithSeverity("FATAL")
+		e.Detail = "Each client of this role needs one, since own-backend names it."
+		e.Hint = "Connect again when another has left, or raise max-backends, and any max-role-backends or max-database-backends."
+		return e
+	} else if err != nil {
+		return asServerError(err)
+	}
+	s.m.metrics.ownBackends.given.Inc()
+	s.holds, s.toldPID = carry.OwnBackend, s.link.conn.PID
+	s.env.named = settings.Set{} // the server itself resets it to that
+	s.link.withdraw()
+	if err := s.readDefaults(); err != nil {
+		return asServerError(err)
+	}
+	return s.save()
+}
+
+// awaitRoomForPin waits only as long as the node may take to see that another client has left. It holds no backend meanwhile.
+func (s *session) awaitRoomForPin() error {
+	const patience, askEvery = 500 * time.Millisecond, 10 * time.Millisecond
+	ctx, stop := context.WithTimeout(s.ctx, patience)
+	defer stop()
+	for !s.m.pool.HasRoomForPin(s.client.Login) && ctx.Err() == nil {
+		time.Sleep(askEvery)
+	}
+	return s.m.pool.RefusalOfPin(s.client.Login)
+}
