@@ -18,7 +18,7 @@ type activity struct {
 func (s *session) setState(state State) {
 	a, old := &s.published.activity, State(s.published.state.Swap(uint32(state))&^sweptFlag)
 	passes := state == Waiting || state == Active
-	if !passes && !s.midPipeline {
+	if !passes && !s.txn.InPipeline() {
 		a.passing = 0
 	}
 	if begins := passes && a.passing == 0; begins || state != old {

@@ -23,7 +23,7 @@ func (s *session) answerAftermath(typ byte, body []byte) bool {
 		sql, err := wire.DecodeString(body)
 		return err == nil && s.answerCleanUp(sql)
 	case wire.MsgSync:
-		s.out, s.tidying = wire.AppendReadyForQuery(s.out, s.tx), nil
+		s.out, s.tidying = wire.AppendReadyForQuery(s.out, s.txn.Status()), nil
 	case wire.MsgClose:
 		s.out = wire.AppendEmpty(s.out, wire.MsgCloseComplete)
 	case wire.MsgFlush:
@@ -62,7 +62,7 @@ func (s *session) answerCleanUp(sql []byte) bool {
 	for i := range commands {
 		s.cleanUp(&commands[i])
 	}
-	s.out = wire.AppendReadyForQuery(s.out, s.tx)
+	s.out = wire.AppendReadyForQuery(s.out, s.txn.Status())
 	return true
 }
 
@@ -94,7 +94,8 @@ func (s *session) cleanUp(c *classify.Command) {
 		}
 	}
 	if c.Verb == classify.Rollback {
-		s.out, s.tx = wire.AppendCommandComplete(s.out, "ROLLBACK"), wire.TxIdle
+		s.out = wire.AppendCommandComplete(s.out, "ROLLBACK")
+		s.txn.End()
 	} else {
 		s.runBuiltin(&request{simple: true}, c)
 	}

@@ -60,7 +60,7 @@ func (l *link) nothingCommits() bool {
 // noteAdmitted takes a statement that has been accounted for, and is about to be sent. It is nil for a FunctionCall.
 func (s *session) noteAdmitted(st *prepared.Statement) error {
 	l := s.link
-	autocommit := s.tx == wire.TxIdle && !l.work.flight.block.opens() && (st == nil || !st.Summary.Opens)
+	autocommit := s.txn.Idle() && !l.work.flight.block.opens() && (st == nil || !st.Summary.Opens)
 	l.work.durable.temporary, l.work.durable.mergeable = s.holds&carry.Temporary != 0, l.work.durable.mergeable || autocommit && s.holds == 0 && s.couldMerge(st)
 	commits := autocommit || st != nil && st.Summary.Has(classify.Commit)
 	switch l.work.durable.onlyRead = false; {
@@ -233,9 +233,9 @@ func (s *session) awaitBarrier(checked bool) error {
 		switch err := s.m.barrier.Secure(ctx, l.conn, doubt); {
 		case err != nil && ctx.Err() != nil:
 		case wasCancelled(err) && !l.work.reach.Kinds.Has(stores) && !s.m.barrier.StandbyAway(l.conn): // it was not meant for this read
-		case errors.Is(err, barrier.ErrNoBackend) && s.tx == wire.TxIdle && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
+		case errors.Is(err, barrier.ErrNoBackend) && s.txn.Idle() && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
 			return doubt.SecureBy(s.runBarrier)
-		case errors.Is(err, barrier.ErrNoBackend) && s.tx == wire.TxOpen && l.work.flight.block == blockChained && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
+		case errors.Is(err, barrier.ErrNoBackend) && s.txn.Open() && l.work.flight.block == blockChained && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
 			return s.outsideChain(func() error { return doubt.SecureBy(s.runBarrier) })
 		default:
 			return err
@@ -265,7 +265,7 @@ func (s *session) beforeCommit() error {
 	if !l.nothingCommits() || !s.m.barrier.StandbyAway(l.conn) || !l.maySkip(ran) && !l.readsLazily(l.work.reach.Kinds) {
 		return nil
 	}
-	if err := s.catchUp(); err != nil || s.skipping {
+	if err := s.catchUp(); err != nil || s.txn.Skipping() {
 		return err
 	}
 	l.work.durable.onlyRead = l.work.durable.split == 0 && l.work.durable.open&declared == 0 && s.m.barrier.OnlyReads(s.waitContext(), l.conn)

@@ -127,10 +127,10 @@ func (s *session) othersTypes(kept *compiled, types iter.Seq[string]) (names []s
 const temporaryTypesSQL = `SELECT typname FROM pg_catalog.pg_type
 WHERE typname OPERATOR(pg_catalog.=) ANY (%s::pg_catalog.name[]) AND typnamespace OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()`
 
-// learnMade finds out, ahead of a statement, which of its types are hidden by objects with computed names. The caller must check s.skipping.
+// learnMade finds out, ahead of a statement, which of its types are hidden by objects with computed names. The caller must check s.txn.Skipping.
 func (s *session) learnMade(v *plain.Verdict) error {
 	kept, ok := s.link.conn.Compiled.(*compiled)
-	if !ok || !kept.made[plain.Unknown] || s.tx == wire.TxFailed {
+	if !ok || !kept.made[plain.Unknown] || s.txn.Failed() {
 		return nil
 	}
 	names := s.othersTypes(kept, slices.Values(v.Declares))
@@ -178,7 +178,7 @@ func (s *session) compilesAlike(n need) bool {
 	since := max(s.loggedIn, s.calls.latestNew, s.catalog.lastChange(), plain.Now()-typesLife)
 	if s.calls.areNew(first) {
 		since = plain.Now()
-	} else if kindsOf(first).Has(plain.RunsCode) || s.begin != "" { // it may reach a function that it has not yet
+	} else if kindsOf(first).Has(plain.RunsCode) || s.txn.Deferred() { // it may reach a function that it has not yet
 		since = max(since, s.quietSince(kept.types))
 	}
 	stale := func(v *plain.Verdict) bool { return v.Verified() == 0 || v == closedCatalog }

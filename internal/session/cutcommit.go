@@ -3,7 +3,6 @@ package session
 import (
 	"regexp"
 
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 )
 
@@ -28,7 +27,7 @@ func (s *session) cutCommit() bool {
 func (s *session) forwardCutCommit() error {
 	if err := s.exchange(); err != nil {
 		return err
-	} else if s.tx != wire.TxOpen || s.link.work.flight.stop != unstopped {
+	} else if !s.txn.Open() || s.link.work.flight.stop != unstopped {
 		return s.conclude()
 	}
 	s.link.work.flight = inFlight{stage: atMessage}

@@ -30,7 +30,7 @@ func (s *session) doubtState() error {
 
 // settleDoubt comes ahead of a request. It asks the server again, and waits for that as the request would.
 func (s *session) settleDoubt() {
-	d, doubted := errors.AsType[doubt](s.doom)
+	d, doubted := errors.AsType[doubt](s.txn.Doomed())
 	if !doubted || s.nextIs(wire.MsgTerminate) {
 		return
 	}
@@ -38,8 +38,9 @@ func (s *session) settleDoubt() {
 	now, err := s.proveAgain(d)
 	changed := !slices.EqualFunc(now, d.verdicts, (*plain.Verdict).HasStampsOf) // a function may then have had a third body meanwhile
 	lasts := func(v *plain.Verdict) bool { return kindsOf(v).Has(lasting) || changed && v.Kinds.Has(plain.RunsCode) }
-	if s.doom = nil; err != nil || slices.ContainsFunc(slices.Concat(d.verdicts, now), lasts) {
-		s.doom = s.loseState(d.error)
+	s.txn.Doom(nil)
+	if err != nil || slices.ContainsFunc(slices.Concat(d.verdicts, now), lasts) {
+		s.txn.Doom(s.loseState(d.error))
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
@@ -47,10 +46,10 @@ func (in *inlined) noteUsed(v *plain.Verdict) {
 	}
 }
 
-// readChecks comes ahead of a statement that has been accounted for. The caller must check s.skipping.
+// readChecks comes ahead of a statement that has been accounted for. The caller must check s.txn.Skipping.
 func (s *session) readChecks(text *classify.Summary, v *plain.Verdict) error {
 	in := s.link.inlined()
-	if in == nil || !v.Kinds.Has(plain.KeepsRight) || v.Kinds.Has(plain.KeepsStyle) || v.Level == plain.Owner || s.link.unfit || s.tx == wire.TxFailed {
+	if in == nil || !v.Kinds.Has(plain.KeepsRight) || v.Kinds.Has(plain.KeepsStyle) || v.Level == plain.Owner || s.link.unfit || s.txn.Failed() {
 		return nil
 	}
 	c := checksOf(v)
@@ -61,7 +60,7 @@ func (s *session) readChecks(text *classify.Summary, v *plain.Verdict) error {
 	if len(allowed) > 0 {
 		_, err = s.askAhead(s.blockFor(c), s.mayRunApart())
 	}
-	if !s.skipping && allowed != nil {
+	if !s.txn.Skipping() && allowed != nil {
 		in.blocks[c] = len(allowed) > 0
 	}
 	return err

@@ -60,7 +60,7 @@ func (s *session) lostChannels() *wire.Error {
 // UNLISTEN could drop it. A refusal is for the request, which must not run, and an error ends the session.
 // The server's statement_timeout does not count that time either.
 func (s *session) catchUpNotifications() (refusal *wire.Error, err error) {
-	if s.listener == nil || !s.between() {
+	if s.listener == nil || !s.txn.Between() {
 		return nil, nil
 	}
 	s.setState(Waiting)

@@ -20,7 +20,7 @@ import (
 
 const listingView = "pg_prepared_statements"
 
-// noteListings follows lendAll. The caller must check s.skipping.
+// noteListings follows lendAll. The caller must check s.txn.Skipping.
 func (s *session) noteListings(text *prepared.Statement) error {
 	l, lacks := s.link, false
 	for _, st := range s.statements.Named {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
@@ -100,7 +99,7 @@ func (s *session) isRedefined(st *prepared.Statement) bool {
 func (s *session) isOutdated(st *prepared.Statement, ask catalog.Ask) bool {
 	last, now := st.Used, s.use()
 	hasCopy := s.statements.Copy(st) >= prepared.Unchecked || s.link.unnamed == st // which sees to that itself
-	if hasCopy || last.At > s.leasedAt && last.Lookup == now.Lookup || s.tx == wire.TxFailed || !s.hasTimeLiteral(st) {
+	if hasCopy || last.At > s.leasedAt && last.Lookup == now.Lookup || s.txn.Failed() || !s.hasTimeLiteral(st) {
 		return false
 	}
 	var moved []string

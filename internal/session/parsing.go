@@ -61,7 +61,7 @@ func adjusts(v *plain.Verdict) bool {
 
 func (t *transaction) noteAdjusted() { t.adjusted, t.flight.parsing = true, parsingStale }
 
-// refreshParsing brings s.parsing up to date, if that matters to a statement. The caller must check s.skipping.
+// refreshParsing brings s.parsing up to date, if that matters to a statement. The caller must check s.txn.Skipping.
 func (s *session) refreshParsing(st *prepared.Statement) error {
 	l := s.link
 	if l.work.flight.parsing != parsingStale {

@@ -43,7 +43,7 @@ func (s *session) oldNames(st *prepared.Statement, q *sqltext.StarQuery, now []w
 	words, _ := json.Marshal(q)
 	for _, ask := range asks {
 		rows, _ := ask(prepared.RowTypesSQL, hex.EncodeToString(words), fmt.Sprint(time.Duration(plain.Now()-st.At).Seconds())) // without them it fails
-		if names = prepared.OldNames(st.Desc.Fields, now, rows); names != nil || s.skipping || s.cancelled.Load() {
+		if names = prepared.OldNames(st.Desc.Fields, now, rows); names != nil || s.txn.Skipping() || s.cancelled.Load() {
 			break
 		}
 	}
@@ -56,7 +56,7 @@ func (s *session) askWithin(sql string, args ...string) ([][]string, error) {
 	isolate := s.underSavepoint
 	if s.mayRunApart() {
 		isolate = s.apart
-	} else if s.tx != wire.TxOpen || l.work.flight.block.closes() {
+	} else if !s.txn.Open() || l.work.flight.block.closes() {
 		return nil, nil
 	}
 	for i, arg := range args {
@@ -67,7 +67,7 @@ func (s *session) askWithin(sql string, args ...string) ([][]string, error) {
 		l.run(sql)
 		return nil
 	})
-	if err != nil || s.skipping || l.answer.err != nil {
+	if err != nil || s.txn.Skipping() || l.answer.err != nil {
 		return nil, err
 	}
 	return l.answer.rows, nil

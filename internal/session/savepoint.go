@@ -2,19 +2,15 @@ package session
 
 import (
 	"regexp"
-	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
-	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 )
 
 // A server never refuses a SAVEPOINT, and psycopg cannot go on after one that fails. So those ahead of a transaction's
 // first statement are deferred with its BEGIN.
-
-const maxDeferredSavepoints = 64
 
 // savepointCommand matches the spellings of psycopg and Django.
 var savepointCommand = regexp.MustCompile(`^(SAVEPOINT|(?:RELEASE|ROLLBACK TO)(?: SAVEPOINT)?) ("\w{1,63}")$`)
@@ -27,7 +23,7 @@ func (s *session) nests(st *prepared.Statement) bool {
 // answerSavepoint answers the current request if it is such a statement, in a transaction that has no backend.
 func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 	r, match := &s.current, savepointCommand.FindSubmatch(st.SQL)
-	if !s.nests(st) || match == nil && (s.tx != wire.TxOpen || !s.rolledBack) || !r.runs() || r.binds && len(s.bind.Portal) > 0 || len(st.Declared) > 0 || !s.bindFits(r, noResult) {
+	if !s.nests(st) || match == nil && !s.txn.Rewound() || !r.runs() || r.binds && len(s.bind.Portal) > 0 || len(st.Declared) > 0 || !s.bindFits(r, noResult) {
 		return false
 	}
 	if match == nil {
@@ -36,24 +32,18 @@ func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 		return true
 	}
 	var tag string
-	making := "SAVEPOINT " + string(match[2])
-	switch at, open := slices.Index(s.savepoints, making), s.tx == wire.TxOpen; {
+	switch name := string(match[2]); {
 	case string(match[1]) == "SAVEPOINT":
-		if !open || at >= 0 || len(s.savepoints) == maxDeferredSavepoints {
-			return false
-		}
-		tag, s.savepoints = "SAVEPOINT", append(s.savepoints, making)
-	case at >= 0 && s.summaryOf(st).Recovers():
-		kept, begunAt := s.savepoints[:at+1], s.begunAt
-		s.lease.End()
-		s.deferBegin(s.opening)
-		tag, s.savepoints, s.missed, s.rolledBack, s.begunAt = "ROLLBACK", kept, false, true, begunAt
-	case at >= 0 && open:
-		tag, s.savepoints = "RELEASE", s.savepoints[:at]
+		tag, done = "SAVEPOINT", s.txn.Savepoint(name)
+	case s.summaryOf(st).Recovers():
+		tag, done = "ROLLBACK", s.txn.RollbackTo(name)
 	default:
+		tag, done = "RELEASE", s.txn.Release(name)
+	}
+	if !done {
 		return false
 	}
-	s.beginBound = r.binds
+	s.txn.SetPortal(r.binds)
 	s.acknowledge(r, st, noResult)
 	s.appendResult(r, nil, nil, tag)
 	return true
@@ -62,7 +52,7 @@ func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 // finishSavepoint ends that request. A run of them leaves no pause, and must not put the BEGIN off for good.
 func (s *session) finishSavepoint() error {
 	err := s.finish(&s.current)
-	if err == nil && s.lease.Phase() == lease.Begun && len(s.out)+len(s.in.Buffered()) == 0 && plain.Now()-s.begunAt > plain.Moment(pause) {
+	if err == nil && s.link == nil && s.txn.Deferred() && len(s.out)+len(s.in.Buffered()) == 0 && plain.Now()-s.begunAt > plain.Moment(pause) {
 		s.sendBegin()
 	}
 	return err
@@ -76,7 +66,7 @@ func (s *session) lacksSavepoint(n need) *wire.Error {
 		return nil
 	}
 	match := savepointCommand.FindSubmatch(n.first.SQL)
-	if match == nil || slices.Contains(s.savepoints, "SAVEPOINT "+string(match[2])) {
+	if match == nil || s.txn.HasSavepoint(string(match[2])) {
 		return nil
 	}
 	return serverError("ERROR", codeNoSavepoint, "savepoint "+string(match[2])+" does not exist", "xact.c", "RollbackToSavepoint")

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
@@ -104,7 +103,7 @@ func (s *session) countRequest() {
 		s.series = s.m.metrics.traffic.join(s.client.Login.Database, s.client.Login.User, int(s.m.cfg.LabelledLogins))
 	}
 	s.series.seconds.Observe(time.Duration(plain.Now() - a.passing).Seconds())
-	if a.passing = 0; s.tx == wire.TxIdle {
+	if a.passing = 0; s.txn.Idle() {
 		s.series.transactions.Inc()
 	}
 }

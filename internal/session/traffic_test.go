@@ -7,8 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/testutil"
-
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 func TestSeriesAreBoundedAndMakeWayOnceUnused(t *testing.T) {
@@ -35,7 +33,7 @@ func BenchmarkMeasuring(b *testing.B) {
 	for name, steps := range map[string][]State{"merged": {Merging}, "passed": {Waiting, Active, Active, Active}} {
 		b.Run(name, func(b *testing.B) {
 			b.RunParallel(func(pb *testing.PB) {
-				s := &session{series: shared, tx: wire.TxIdle}
+				s := &session{series: shared}
 				for pb.Next() {
 					for _, state := range steps {
 						s.setState(state)

@@ -5,11 +5,9 @@ import "fmt"
 // Phase is where a client is with respect to a backend.
 type Phase uint8
 
-// The phases. The first three have no backend.
+// The phases. Only the first has no backend.
 const (
-	None      Phase = iota // outside a transaction
-	Begun                  // BEGIN has been answered, and goes to the server with the next message
-	Failed                 // that transaction got no backend, and waits for its client to end it
+	None      Phase = iota // between backends
 	Running                // the client's messages go to a backend
 	Saving                 // no transaction is open, and what the client has left is being read
 	Scrubbing              // a scrub has been queued
@@ -17,16 +15,13 @@ const (
 )
 
 func (p Phase) String() string {
-	return [...]string{"none", "begun", "failed", "running", "saving", "scrubbing", "pinned"}[p]
+	return [...]string{"none", "running", "saving", "scrubbing", "pinned"}[p]
 }
 
 type event uint8
 
 const (
-	begin   event = iota // the proxy answers a BEGIN
-	fail                 // the begun transaction cannot reach a backend
-	end                  // the client ends a transaction that has no backend
-	attach               // a backend is leased
+	attach  event = iota // a backend is leased
 	run                  // a message of the client's is queued
 	pass                 // the check behind it has passed
 	save                 // the backend is idle, and what the client has left is to be read
@@ -46,13 +41,11 @@ func to(p Phase) exit { return exit{p, true} }
 
 // exits lists where each event leads from each phase. Any other is a bug.
 var exits = [...][drop + 1]exit{
-	None:      {begin: to(Begun), attach: to(Running), fail: to(Failed)},
-	Begun:     {attach: to(Running), fail: to(Failed), end: to(None)},
-	Failed:    {end: to(None)},
+	None:      {attach: to(Running)},
 	Running:   {run: to(Running), pass: to(Running), save: to(Saving), scrub: to(Scrubbing), release: to(None), drop: to(None)},
 	Saving:    {save: to(Saving), scrub: to(Scrubbing), keep: to(Pinned), drop: to(None)},
 	Scrubbing: {save: to(Saving), release: to(None), drop: to(None)},
-	Pinned:    {begin: to(Pinned), end: to(Pinned), run: to(Running), drop: to(None)},
+	Pinned:    {run: to(Running), drop: to(None)},
 }
 
 func (p *Phase) fire(e event) {
