@@ -63,13 +63,13 @@ type pooledLease struct {
 }
 
 func (e *Engine) acquire(ctx context.Context, s scope) (pooledLease, error) {
-	var lane pool.Table
+	r := pool.Request{Class: pool.Flush, Login: s.login, Settings: s.settings}
 	if level, set := s.settings.Get("synchronous_commit"); strings.EqualFold(level, backend.RemoteApply) {
-		lane = pool.Applies
+		r.Purpose = pool.AwaitReplay
 	} else if set {
-		lane = pool.Lowers
+		r.Purpose = pool.OtherLevel
 	}
-	pooled, err := e.pool.AcquireFor(ctx, pool.Flush, lane, s.login, s.settings)
+	pooled, err := e.pool.Acquire(ctx, r)
 	if err != nil {
 		return pooledLease{}, err
 	}

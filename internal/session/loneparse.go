@@ -11,19 +11,19 @@ import (
 // may have a place that is kept for other logins, if it will soon give that back.
 
 // queueOfParse returns the queue for such a Parse. A literal may run a domain's check, or pin the backend by its time.
-func (s *session) queueOfParse(st *prepared.Statement) pool.Table {
+func (s *session) queueOfParse(st *prepared.Statement) pool.Purpose {
 	if st == nil || s.summaryOf(st).Strings && (hasContainer(st.SQL, s.env.dialect) || len(classify.ClockLiterals(st.SQL, s.env.dialect)) > 0) {
-		return pool.Prepares
+		return pool.Prepare
 	}
-	return pool.PreparesAtOnce
+	return pool.PrepareAtOnce
 }
 
 // forfeitsPlace reports whether a Parse must give a kept place back. It then asks for an ordinary one.
 func (s *session) forfeitsPlace(held *pool.Lease, n *need) bool {
-	if n.table != pool.PreparesAtOnce || !held.Lent() || !s.parseMayWait(n.first) {
+	if n.purpose != pool.PrepareAtOnce || !held.Lent() || !s.parseMayWait(n.first) {
 		return false
 	}
-	n.table = pool.Prepares
+	n.purpose = pool.Prepare
 	return true
 }
 

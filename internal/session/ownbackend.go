@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ func (s *session) takeOwnBackend() error {
 	if err == nil {
 		err = s.lease.CountNow()
 	}
-	if pool.IsPinCap(err) {
+	if errors.As(err, new(pool.PinRefusal)) {
 		s.m.metrics.ownBackends.refused.Inc()
 		e := asServerError(err).WithSeverity("FATAL")
 		e.Detail = "Each client of this role needs one, since own-backend names it."

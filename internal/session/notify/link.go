@@ -23,7 +23,7 @@ func (f *feed) connect(ctx context.Context, login backend.Login) (*pool.Lease, e
 		With("idle_session_timeout", "0").With("statement_timeout", "0").With("exit_on_error", "off").
 		With("default_transaction_deferrable", "off")
 	for began := time.Now(); ; {
-		lease, err := f.hub.pool.Acquire(ctx, pool.Listen, login, settings)
+		lease, err := f.hub.pool.Acquire(ctx, pool.Request{Class: pool.Listen, Login: login, Settings: settings})
 		if err != nil {
 			return nil, err
 		}

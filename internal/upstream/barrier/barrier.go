@@ -175,7 +175,7 @@ func (b *Barrier) commitAfter(ctx context.Context, r *round, last string) (err e
 // connection returns one of the node's own. The pool has none for a primary that has been fenced, where work may still be ending.
 func (b *Barrier) connection(ctx context.Context, client *backend.Conn) (conn *backend.Conn, release func(), err error) {
 	if !b.pool.Down() {
-		lease, err := b.pool.AcquireBarrier(ctx)
+		lease, err := b.pool.Acquire(ctx, pool.Request{Class: pool.Barrier, Login: b.pool.Own()})
 		if err == nil {
 			return lease.Conn, lease.Release, nil
 		} else if !b.pool.Down() {

@@ -29,7 +29,7 @@ func TestNothingLeaksUnderChaos(t *testing.T) {
 		login := logins[random.IntN(len(logins))]
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond<<random.IntN(12))
 		defer cancel()
-		lease, err := p.Acquire(ctx, pool.Class(random.IntN(int(pool.Listen)+1)), login, none)
+		lease, err := p.Acquire(ctx, pool.Request{Class: pool.Class(random.IntN(int(pool.Listen) + 1)), Login: login})
 		if err != nil {
 			if !errors.Is(err, context.DeadlineExceeded) && code(err) != "57P03" {
 				t.Errorf("Acquire: %v", err)

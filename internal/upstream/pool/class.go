@@ -12,7 +12,7 @@ const (
 	Session              // a client's statement or transaction
 	Lookup               // checks of logins and of the primary
 	Listen               // a shared listener, held for long
-	Barrier              // the durable commit that others wait for
+	Barrier              // the durable commit that others wait for, one at a time, on the oldest idle backend of the proxy's own login
 	classes
 )
 
@@ -23,31 +23,37 @@ func (c Class) String() string {
 // Table identifies the table that a session's replay writes, so that a locked one holds up no other.
 type Table uint64
 
-// TwoPhase stands for a table in the requests of COMMIT PREPARED and ROLLBACK PREPARED. They have a place of their own
-// in the budget, since all other backends may be waiting for their transaction's locks.
-const TwoPhase Table = 1
+// Purpose sets a request apart from the others of its class, in a queue of its own.
+type Purpose uint8
 
-// Prepares stands for a table in the requests that only prepare a statement. The thread that waits for one may also drive
-// the transactions that hold all other backends.
-const Prepares Table = 2
+const (
+	Ordinary Purpose = iota
 
-// Applies stands for a table in the requests of flushes whose commits wait for a standby's replay.
-const Applies Table = 3
+	// FinishPrepared is COMMIT PREPARED or ROLLBACK PREPARED. It has a place of its own in the budget, since all other
+	// backends may be waiting for its transaction's locks.
+	FinishPrepared
 
-// Lowers is the same for flushes that set a lower level, since the login's default may be that one.
-const Lowers Table = 4
+	// Prepare only prepares a statement. The thread that waits for it may also drive the transactions that hold all other backends.
+	Prepare
 
-// PreparesAtOnce is Prepares for a request that gives a kept place back if it would have to wait for a lock. So it may have any.
-const PreparesAtOnce Table = 5
+	// PrepareAtOnce is Prepare, but gives a kept place back if it would have to wait for a lock. So it may have any.
+	PrepareAtOnce
+
+	// AwaitReplay is a flush whose commit waits for a standby's replay.
+	AwaitReplay
+
+	// OtherLevel is a flush that sets a lower synchronous_commit, since its login's default may be remote_apply.
+	OtherLevel
+)
 
 // waits reports whether the use's leases wait for something that the login's other writes do not need.
-func (u use) waits() bool { return u.class == Waiter || u.class == Flush && u.table == Applies }
+func (u use) waits() bool { return u.class == Waiter || u.class == Flush && u.purpose == AwaitReplay }
 
 func (u use) prepares() bool {
-	return u.class == Session && (u.table == Prepares || u.table == PreparesAtOnce)
+	return u.class == Session && (u.purpose == Prepare || u.purpose == PrepareAtOnce)
 }
 
-func (u use) finishesPrepared() bool { return u.class == Session && u.table == TwoPhase }
+func (u use) finishesPrepared() bool { return u.class == Session && u.purpose == FinishPrepared }
 
 // ofClients reports whether the class's leases last for as long as clients and their locks have it.
 func (c Class) ofClients() bool { return c != Flush && c != Lookup && c != Barrier }

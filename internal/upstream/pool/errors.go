@@ -1,9 +1,7 @@
 package pool
 
 import (
-	"errors"
 	"slices"
-	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -79,13 +77,11 @@ func relayed(r *backend.Refusal) *wire.Error {
 	return r.Err
 }
 
-const tooManyPins = "too many sessions hold a database connection of their own in the proxy"
+// PinRefusal is the error of a pin for which there is no room.
+type PinRefusal struct{ Err *wire.Error }
 
-// IsPinCap reports whether err is the refusal of a pin.
-func IsPinCap(err error) bool {
-	e, ok := errors.AsType[*wire.Error](err)
-	return ok && e.Code == codeTooMany && strings.HasPrefix(e.Message, tooManyPins)
-}
+func (r PinRefusal) Error() string { return r.Err.Error() }
+func (r PinRefusal) Unwrap() error { return r.Err }
 
 // refusesOptions reports whether a refusal is of a login's parameters, which the server reads after it has admitted the role.
 func refusesOptions(r *backend.Refusal) bool {

@@ -23,7 +23,7 @@ func (p *Pool) queryStamp(ctx context.Context, sql string, args ...string) (rows
 	var lease *Lease
 	acquire := func() (_ *Lease, err error) {
 		lease, err = p.acquire(ctx, use{class: Lookup, kind: backend.Own, stamps: true}, p.Own(), settings.Set{})
-		if isRefusal(err) {
+		if loginRefused(err) {
 			lease, err = p.acquireFresh(ctx, p.Own(), backend.Own, request{})
 		}
 		return lease, err

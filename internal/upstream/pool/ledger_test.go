@@ -58,7 +58,7 @@ func TestLastSparePlaceGoesToAnotherDatabase(t *testing.T) {
 
 // Some roles take all that they can get, for any uses and in any order, and give nothing back.
 func TestBlockedRolesShutOutNoOther(t *testing.T) {
-	uses := []use{{class: Session}, {class: Session, table: Prepares}, {class: Waiter, table: 7}, {class: Waiter, table: 8}, {class: Replay, table: 7}}
+	uses := []use{{class: Session}, {class: Session, purpose: Prepare}, {class: Waiter, table: 7}, {class: Waiter, table: 8}, {class: Replay, table: 7}}
 	random, later := rand.New(rand.NewPCG(3, 4)), start.Add(time.Minute)
 	for size := sizeForSpare; size <= 100; size++ {
 		for range 10 {

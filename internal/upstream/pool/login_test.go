@@ -28,7 +28,7 @@ func TestLookUpOvertakesThoseWithRareOptions(t *testing.T) {
 		login.Startup, _ = backend.ReadStartup(map[string]string{"options": options})
 		t.Cleanup(p.Join(login, new(pool.Told), func() {}))
 		askers.Go(func() {
-			if lease, err := p.Acquire(ctx, pool.Lookup, login, none); err == nil {
+			if lease, err := p.Acquire(ctx, pool.Request{Class: pool.Lookup, Login: login}); err == nil {
 				served <- login.Startup
 				<-ctx.Done()
 				lease.Release()

@@ -31,15 +31,15 @@ func (p *Pool) acquireFresh(ctx context.Context, login backend.Login, kind backe
 // acquireOwn leases a backend of the proxy's own login. After a refusal it dials anew, since the password may have changed.
 func (p *Pool) acquireOwn(ctx context.Context, fresh bool) (*Lease, error) {
 	if !fresh {
-		if lease, err := p.acquire(ctx, use{class: Lookup, kind: backend.Own}, p.Own(), settings.Set{}); !isRefusal(err) {
+		if lease, err := p.acquire(ctx, use{class: Lookup, kind: backend.Own}, p.Own(), settings.Set{}); !loginRefused(err) {
 			return lease, err
 		}
 	}
 	return p.acquireFresh(ctx, p.Own(), backend.Own, request{})
 }
 
-// isRefusal reports whether a request failed because the server does not admit its login.
-func isRefusal(err error) bool {
+// loginRefused reports whether a request failed because the server does not admit its login.
+func loginRefused(err error) bool {
 	e, ok := errors.AsType[*wire.Error](err)
 	return ok && e.Fatal()
 }

@@ -99,7 +99,7 @@ func (p *Pool) outlastOrphans(ctx context.Context) error {
 }
 
 func (p *Pool) commitsFinish(ctx context.Context) bool {
-	lease, err := p.AcquireBarrier(ctx)
+	lease, err := p.Acquire(ctx, Request{Class: Barrier, Login: p.Own()})
 	if err != nil {
 		return false
 	}

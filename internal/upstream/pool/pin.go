@@ -179,7 +179,7 @@ func (l *ledger) mayPin(g *group) bool {
 func (p *Pool) refusePin(g *group) error {
 	p.metrics.refusals.WithLabelValues("pin").Inc()
 	c, _ := p.capReached(g)
-	e := wire.Errorf(codeTooMany, "%s (limit %d)", tooManyPins, c.most)
+	e := wire.Errorf(codeTooMany, "too many sessions hold a database connection of their own in the proxy (limit %d)", c.most)
 	e.Hint = "Temporary objects, session advisory locks and held cursors need one. Release them sooner, or raise --" + c.setting + "."
-	return e
+	return PinRefusal{e}
 }

@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ func TestThoseWhoWaitForAPinStarveNoOtherStatement(t *testing.T) {
 			outcomes := make(chan error, hopefuls)
 			for range hopefuls {
 				go func() {
-					lease, err := p.Acquire(t.Context(), pool.Session, login, none)
+					lease, err := p.Acquire(t.Context(), pool.Request{Class: pool.Session, Login: login})
 					if err == nil {
 						if err = lease.PinWait(t.Context()); err != nil {
 							lease.Release()
@@ -36,7 +37,7 @@ func TestThoseWhoWaitForAPinStarveNoOtherStatement(t *testing.T) {
 				return <-outcomes
 			}
 			for range hopefuls / 2 {
-				if err := next(); !pool.IsPinCap(err) {
+				if err := next(); !errors.As(err, new(pool.PinRefusal)) {
 					t.Fatalf("got %v", err)
 				}
 			}

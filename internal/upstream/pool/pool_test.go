@@ -56,7 +56,7 @@ func startOn(t testing.TB, pg *harness.Postgres, size int) (*pool.Pool, backend.
 
 func acquire(t *testing.T, p *pool.Pool, class pool.Class, login backend.Login, want settings.Set) *pool.Lease {
 	t.Helper()
-	lease, err := p.Acquire(t.Context(), class, login, want)
+	lease, err := p.Acquire(t.Context(), pool.Request{Class: class, Login: login, Settings: want})
 	harness.Must(t, err)
 	harness.Must(t, lease.Conn.Configure(t.Context(), want))
 	return lease
@@ -123,7 +123,7 @@ func TestWaitersAreServedInOrder(t *testing.T) {
 			ctx = gone
 		}
 		done.Go(func() {
-			if lease, err := p.Acquire(ctx, pool.Session, login, none); err == nil {
+			if lease, err := p.Acquire(ctx, pool.Request{Class: pool.Session, Login: login}); err == nil {
 				order = append(order, i)
 				lease.Release()
 			}
@@ -175,7 +175,7 @@ func TestPause(t *testing.T) {
 	go func() { paused <- pause(t, p) }()
 	harness.Eventually(t, "the pause", p.Paused)
 	go func() {
-		_, err := p.Acquire(t.Context(), pool.Flush, login, none)
+		_, err := p.Acquire(t.Context(), pool.Request{Class: pool.Flush, Login: login})
 		served <- err
 	}()
 	harness.Eventually(t, "the request to wait", func() bool { return waiting(p) == 1 })
@@ -213,7 +213,7 @@ func TestCloseFailsWaiters(t *testing.T) {
 	held := acquire(t, p, pool.Flush, login, none)
 	failed := make(chan error)
 	go func() {
-		_, err := p.Acquire(t.Context(), pool.Flush, login, none)
+		_, err := p.Acquire(t.Context(), pool.Request{Class: pool.Flush, Login: login})
 		failed <- err
 	}()
 	harness.Eventually(t, "the request to wait", func() bool { return waiting(p) == 1 })
@@ -230,7 +230,7 @@ func TestCloseFailsWaiters(t *testing.T) {
 func BenchmarkAcquireRelease(b *testing.B) {
 	p, login, _ := startFor(b, 24)
 	for b.Loop() {
-		lease, err := p.Acquire(b.Context(), pool.Session, login, none)
+		lease, err := p.Acquire(b.Context(), pool.Request{Class: pool.Session, Login: login})
 		if err != nil {
 			b.Fatal(err)
 		}
@@ -246,7 +246,7 @@ func TestParallelDialsUnderAConnectionLimitAreNotFinal(t *testing.T) {
 		var callers sync.WaitGroup
 		for _, class := range slices.Repeat([]pool.Class{pool.Flush, pool.Session, pool.Lookup}, 6) {
 			callers.Go(func() {
-				lease, err := p.Acquire(t.Context(), class, login, none)
+				lease, err := p.Acquire(t.Context(), pool.Request{Class: class, Login: login})
 				if err != nil {
 					t.Errorf("%s for %s: %v", class, login.User, err)
 					return
@@ -286,7 +286,7 @@ func TestLongTransactionHoldsUpNoOtherOfItsLogin(t *testing.T) {
 	useOthers()
 	served := make(chan error, 1)
 	go func() {
-		_, err := p.Acquire(t.Context(), pool.Session, login, none)
+		_, err := p.Acquire(t.Context(), pool.Request{Class: pool.Session, Login: login})
 		served <- err
 	}()
 	harness.Eventually(t, "an answer", func() bool {
@@ -313,7 +313,7 @@ func TestPinsWaitTheirTurn(t *testing.T) {
 	pins, holding := fillPins(t, p, login), acquire(t, p, pool.Session, login, none)
 	granted := make(chan error, 2)
 	go func() {
-		_, err := p.AcquirePinned(t.Context(), login, none)
+		_, err := p.Acquire(t.Context(), pool.Request{Class: pool.Session, Login: login, Pinned: true})
 		granted <- err
 	}()
 	harness.Eventually(t, "the request to wait", func() bool { return waiting(p) == 1 })
@@ -333,7 +333,7 @@ func TestPinsWaitTheirTurn(t *testing.T) {
 	config := pool.DefaultConfig()
 	config.MaxBackends, config.Wait = 8, 100*time.Millisecond
 	p.Reload(config)
-	_, err := p.AcquirePinned(t.Context(), login, none)
+	_, err := p.Acquire(t.Context(), pool.Request{Class: pool.Session, Login: login, Pinned: true})
 	if other := pins[1].PinWait(t.Context()); code(err) != "53300" || code(other) != "53300" {
 		t.Errorf("after backend-wait: %v and %v", err, other)
 	}
@@ -360,7 +360,7 @@ func TestUnreadLogHoldsUpNoLease(t *testing.T) {
 	harness.Must(t, err)
 	defer p.Close()
 	defer close(out.freed)
-	if _, err := p.Acquire(t.Context(), pool.Session, backend.Login{Database: "absent", User: "absent"}, none); err == nil {
+	if _, err := p.Acquire(t.Context(), pool.Request{Class: pool.Session, Login: backend.Login{Database: "absent", User: "absent"}}); err == nil {
 		t.Fatal("an absent role got a backend")
 	}
 	<-out.writing

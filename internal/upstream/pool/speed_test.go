@@ -13,7 +13,7 @@ func BenchmarkHandOver(b *testing.B) {
 	b.SetParallelism(1000 / runtime.GOMAXPROCS(0))
 	b.RunParallel(func(pb *testing.PB) {
 		for pb.Next() {
-			lease, err := p.Acquire(b.Context(), pool.Session, login, none)
+			lease, err := p.Acquire(b.Context(), pool.Request{Class: pool.Session, Login: login})
 			if err != nil {
 				b.Error(err)
 				return

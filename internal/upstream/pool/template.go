@@ -1,11 +1,15 @@
 package pool
 
-import "time"
+import (
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
 
 // CREATE DATABASE fails if its template has other sessions than the one that asks. The server gives them templateWait to leave.
 const templateWait = 5 * time.Second
 
-// StandAlone closes the login's idle backends for that time, if it has no other client.
+// StandAlone closes the database's idle backends for that time, if it has no other client.
 func (l *Lease) StandAlone() {
 	l.pool.mu.Lock()
 	defer l.pool.unlock()
@@ -13,13 +17,17 @@ func (l *Lease) StandAlone() {
 }
 
 func (p *Pool) sweepTemplates(now time.Time) {
-	var lone []*group
+	var templates []string
 	for _, s := range p.slots {
-		if s.state == leased && !s.alone.Before(s.since) && now.Sub(s.alone) < templateWait && s.group.members.Len() == 1 {
-			lone = append(lone, s.group)
+		if s.state == leased && !s.alone.Before(s.since) && now.Sub(s.alone) < templateWait {
+			templates = append(templates, s.group.key.database)
 		}
 	}
-	for _, g := range lone {
-		p.closeIdle(func(s *slot) bool { return s.group == g && !s.witnesses() })
+	for _, database := range templates {
+		clients := 0
+		for key, g := range p.groups {
+			clients += g.members.Len() * one(key.database == database)
+		}
+		p.closeIdle(func(s *slot) bool { return clients == 1 && s.group.key.database == database && s.kind != backend.Own })
 	}
 }
