@@ -8,14 +8,20 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
-// SlotsEnv names a folder of lock files, which bounds the tests that run at once in all processes together.
-// Each test locks one of its files slot-*, and those that wait queue for its file "queue". test/known/run does the same.
+// SlotsEnv names a folder of lock files, by which the tests of all processes share the machine. They queue for its file "second",
+// and then for "first", so that no process can pass another. The first starts once it has locked one of the files slot-*, or once
+// some cores are idle, as when other tests sleep. test/known/run does the same.
 const SlotsEnv = "PGCARPOOL_TEST_SLOTS"
 
-// slotLease ends a turn early. A test that lasts longer mostly sleeps, or waits for subtests that need slots too.
-const slotLease = 15 * time.Second
+const (
+	slotLease = time.Minute // since a holder may be waiting for subtests that need slots too
+	slotPoll  = 50 * time.Millisecond
+	spareCPU  = 0.15 // the share that counts as some cores
+)
 
 var (
 	slotHolders sync.Map   // of testing.TB
@@ -31,21 +37,28 @@ func takeSlot(t testing.TB) {
 	}
 	slot, err := awaitSlot(dir)
 	Must(t, err)
-	release := func() { _ = slot.Close() } // a second call does nothing
-	time.AfterFunc(slotLease, release)
-	t.Cleanup(release)
+	if slot != nil {
+		release := func() { _ = slot.Close() } // a second call does nothing
+		time.AfterFunc(slotLease, release)
+		t.Cleanup(release)
+	}
 }
 
+// awaitSlot returns nil if the test may start without one.
 func awaitSlot(dir string) (*os.File, error) {
 	slotSeeker.Lock()
 	defer slotSeeker.Unlock()
-	queue, err := lockFile(filepath.Join(dir, "queue"), syscall.LOCK_EX)
+	second, err := lockFile(filepath.Join(dir, "second"), syscall.LOCK_EX)
 	if err != nil {
 		return nil, err
 	}
-	defer queue.Close()
+	first, err := lockFile(filepath.Join(dir, "first"), syscall.LOCK_EX)
+	if err = errors.Join(err, second.Close()); err != nil {
+		return nil, err
+	}
+	defer func() { _ = first.Close() }()
 	paths, err := filepath.Glob(filepath.Join(dir, "slot-*"))
-	for ; err == nil; time.Sleep(10 * time.Millisecond) {
+	for idle := 0.0; err == nil && idle < spareCPU; idle, err = idleShare(slotPoll) {
 		for _, path := range paths {
 			if slot, err := lockFile(path, syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
 				return slot, err
@@ -53,6 +66,22 @@ func awaitSlot(dir string) (*os.File, error) {
 		}
 	}
 	return nil, err
+}
+
+// idleShare watches the machine's cores for a while.
+func idleShare(span time.Duration) (float64, error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	began := time.Now()
+	before, err := proc.Stat()
+	if err != nil {
+		return 0, err
+	}
+	time.Sleep(span)
+	after, err := proc.Stat()
+	return (after.CPUTotal.Idle - before.CPUTotal.Idle) / time.Since(began).Seconds() / float64(len(before.CPU)), err
 }
 
 func lockFile(path string, how int) (*os.File, error) {
