@@ -235,8 +235,6 @@ func (s *session) awaitBarrier(checked bool) error {
 		case wasCancelled(err) && !l.work.reach.Kinds.Has(stores) && !s.m.barrier.StandbyAway(l.conn): // it was not meant for this read
 		case errors.Is(err, barrier.ErrNoBackend) && s.txn.Idle() && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
 			return doubt.SecureBy(s.runBarrier)
-		case errors.Is(err, barrier.ErrNoBackend) && s.txn.Open() && l.work.flight.block == blockChained && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
-			return s.outsideChain(func() error { return doubt.SecureBy(s.runBarrier) })
 		default:
 			return err
 		}

@@ -35,7 +35,8 @@ func (s *session) end(cause error) {
 	goodbye, isFatal := errors.AsType[*wire.Error](cause)
 	// As a server would, unless a driver could see the close along with a success, or a balancer cut a long reply short.
 	prompt := isFatal && len(s.out) == 0 && (!s.client.Balanced || s.socket.Undelivered() < chunk)
-	if prompt && s.state() == Idle && !pinned {
+	prompt = prompt || errors.Is(cause, errExited) && !s.client.Balanced
+	if prompt && isFatal && s.state() == Idle && !pinned {
 		s.letRead()
 	}
 	if isFatal {

@@ -13,6 +13,7 @@ var (
 	errClientLeft  = errors.New("the client has left")
 	errReset       = errors.New("the stream to the client is broken")
 	errBackendLost = errors.New("the backend is lost") // link.broken has the cause
+	errExited      = errors.New("the client has had its own error as FATAL, under exit_on_error")
 	errTold        = errors.New("the client has been told of a lost backend")
 )
 

@@ -27,6 +27,9 @@ func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 		return false
 	}
 	if match == nil {
+		if s.link != nil && !s.deallocateAtRest() {
+			return false
+		}
 		s.acknowledge(r, st, noResult)
 		s.runBuiltin(r, &classify.Command{Verb: classify.DeallocateAll})
 		return true
@@ -49,10 +52,17 @@ func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 	return true
 }
 
+// deallocateAtRest drops the statements of a pinned backend, and reports whether it has.
+func (s *session) deallocateAtRest() bool {
+	s.link.withdraw()
+	_, err := s.ask("DEALLOCATE ALL")
+	return err == nil
+}
+
 // finishSavepoint ends that request. A run of them leaves no pause, and must not put the BEGIN off for good.
 func (s *session) finishSavepoint() error {
 	err := s.finish(&s.current)
-	if err == nil && s.link == nil && s.txn.Deferred() && len(s.out)+len(s.in.Buffered()) == 0 && plain.Now()-s.begunAt > plain.Moment(pause) {
+	if err == nil && s.owesBegin() && len(s.out) == 0 && plain.Now()-s.begunAt > plain.Moment(pause) {
 		s.sendBegin()
 	}
 	return err
@@ -70,40 +80,4 @@ func (s *session) lacksSavepoint(n need) *wire.Error {
 		return nil
 	}
 	return serverError("ERROR", codeNoSavepoint, "savepoint "+string(match[2])+" does not exist", "xact.c", "RollbackToSavepoint")
-}
-
-// onlyNests reports whether the next request has statements that nest, and at most the block's end besides.
-func (s *session) onlyNests() (nests bool) {
-	admits := func(sql []byte) bool {
-		st := &prepared.Statement{SQL: sql}
-		one := s.nests(st)
-		nests = nests || one
-		return one || endsTransaction(s.summaryOf(st)) && st.Summary.Commands[0].Bare
-	}
-	for at := 0; at < readBuffer; {
-		if more, _ := s.awaitMore(at, false); !more {
-			return false
-		}
-		typ, body, err := s.peekAt(at)
-		fits := at > 0
-		switch {
-		case err != nil:
-			return false
-		case typ == wire.MsgQuery:
-			sql, err := wire.DecodeString(body)
-			return at == 0 && err == nil && s.nests(&prepared.Statement{SQL: sql})
-		case typ == wire.MsgSync:
-			return nests
-		case typ == wire.MsgParse:
-			fits = s.parse.Decode(body) == nil && len(s.parse.Name) == 0 && admits(s.parse.SQL)
-		case typ == wire.MsgBind:
-			fits = fits && s.bind.Decode(body) == nil && len(s.bind.Statement) == 0
-		case typ != wire.MsgDescribe && typ != wire.MsgExecute: // an empty block has no other portal
-			return false
-		}
-		if at += wire.HeaderLen + len(body); !fits {
-			break
-		}
-	}
-	return false
 }

@@ -261,8 +261,10 @@ func TestExitOnErrorCostsOnlyTheStatementAtFault(t *testing.T) {
 		db.Exec(t, "INSERT INTO t (k) VALUES (1)")
 		for _, step := range []harness.Step{
 			harness.Extended("INSERT INTO t (k) VALUES ($1)", 1), harness.Query("INSERT INTO t (k) SELECT 1"), harness.Query("UPDATE t SET k = -1"),
+			harness.Query("BEGIN; UPDATE t SET k = -1"),
 		} {
-			if replies := db.Dial(t).Do(step); !strings.HasPrefix(replies.Code(), "23") || len(replies.Lines("ErrorResponse")) != 1 {
+			if replies := db.Dial(t).Do(step); !strings.HasPrefix(replies.Code(), "23") || len(replies.Lines("ErrorResponse")) != 1 ||
+				!strings.Contains(replies.String(), "FATAL") || len(replies.Lines("ReadyForQuery")) != 0 {
 				t.Errorf("%v:\n%v", step, replies)
 			}
 		}

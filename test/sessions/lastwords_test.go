@@ -188,8 +188,10 @@ func TestChainedBlockKeepsItsModesWithoutItsBackend(t *testing.T) {
 		c.MustQuery(t, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
 		c.MustQuery(t, "TABLE keyless")
 		c.MustQuery(t, "COMMIT AND CHAIN")
+		const inBlock = "FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction'"
+		harness.Eventually(t, "a backend to have the block", func() bool { return s.behind.Value(t, "SELECT count(*) "+inBlock) == "1" })
 		s.console(t).MustQuery(t, "PAUSE")
-		s.behind.Exec(t, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction'")
+		s.behind.Exec(t, "SELECT pg_terminate_backend(pid) "+inBlock)
 		s.proxy.AwaitLog(t, "lost a backend")
 		s.console(t).MustQuery(t, "RESUME")
 		expectValues(t, c, "SHOW transaction_isolation; SHOW transaction_read_only", "repeatable read", "on")

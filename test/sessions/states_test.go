@@ -83,6 +83,8 @@ type fault struct {
 func isIdle(c cell) bool         { return c.state.before == nil }
 func isIdlePortable(c cell) bool { return isIdle(c) && c.holding.portable }
 
+func holdsNoWork(c cell) bool { return isIdle(c) || strings.HasPrefix(c.state.name, "chained") }
+
 var faults = []fault{
 	{
 		name: "backends terminated", timings: []timing{atOnce, atRest, underWay},
@@ -110,11 +112,12 @@ var faults = []fault{
 		},
 	},
 	{
-		name: "pause", timings: []timing{atRest, underWay}, spares: isIdle,
+		name: "pause", timings: []timing{atRest, underWay}, spares: holdsNoWork,
 		strike: func(t *testing.T, s *faultStage, proceed func()) { s.inPause(t, proceed) },
 	},
 	{
-		name: "restart in a pause", timings: []timing{atRest, underWay}, spares: isIdlePortable,
+		name: "restart in a pause", timings: []timing{atRest, underWay},
+		spares: func(c cell) bool { return holdsNoWork(c) && c.holding.portable },
 		strike: func(t *testing.T, s *faultStage, proceed func()) { s.inPause(t, func() { proceed(); s.restart(t) }) },
 	},
 	{

@@ -31,7 +31,7 @@ const (
 	retract // the backend has not taken it
 	strand  // the block fails, and is left without a server
 	rewind  // the node answers a ROLLBACK TO
-	mend    // the node queues a ROLLBACK TO of its own
+	mend    // the node takes back the failure of a statement of its own
 	end     // the block ends without a server
 	events
 )
@@ -48,10 +48,10 @@ func to(p phase) move { return move{p, true} }
 //
 // A server that is idle does not end a block that it never had: it has answered a query of the node's own.
 var moves = [phases][events]move{
-	idle:     {readyIdle: to(idle), readyOpen: to(open), readyFailed: to(failed), strand: to(stranded), end: to(idle), begin: to(deferred), retract: to(deferred)},
+	idle:     {readyIdle: to(idle), readyOpen: to(open), readyFailed: to(failed), strand: to(stranded), end: to(idle), begin: to(deferred), retract: to(deferred), mend: to(open)},
 	deferred: {readyIdle: to(deferred), readyOpen: to(open), readyFailed: to(failed), strand: to(stranded), end: to(idle), send: to(open), rewind: to(deferred), retract: to(deferred)},
 	stranded: {readyIdle: to(stranded), readyOpen: to(open), readyFailed: to(failed), strand: to(stranded), end: to(idle), rewind: to(deferred)},
-	open:     {readyIdle: to(idle), readyOpen: to(open), readyFailed: to(failed), strand: to(stranded), end: to(idle), retract: to(deferred)},
+	open:     {readyIdle: to(idle), readyOpen: to(open), readyFailed: to(failed), strand: to(stranded), end: to(idle), retract: to(deferred), mend: to(open)},
 	failed:   {readyIdle: to(idle), readyOpen: to(open), readyFailed: to(failed), strand: to(stranded), end: to(idle), retract: to(deferred), mend: to(open)},
 }
 

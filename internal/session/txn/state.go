@@ -18,7 +18,8 @@ const maxSavepoints = 64
 // State belongs to one client. Its zero value is between transactions.
 type State struct {
 	phase     phase
-	postponed phase // the client's phase, from Postpone to Resume
+	away      bool  // from Postpone to Resume, when phase is the backend's
+	postponed phase // and this the client's
 	block     block
 
 	inPipeline bool // extended messages have gone to a backend, and their Sync has not
@@ -30,10 +31,21 @@ type State struct {
 type block struct {
 	begin      string
 	savepoints []string // quoted names, oldest first
-	portal     bool     // the last of these commands has left the unnamed portal
-	rewound    bool     // the client has rolled back to one of the savepoints
-	missed     bool     // it is stranded, and later transactions could rely on what it has not done
+	origin     Origin
+	portal     bool // the last of these commands has left the unnamed portal
+	rewound    bool // the client has rolled back to one of the savepoints
+	missed     bool // it is stranded, and later transactions could rely on what it has not done
 }
+
+// Origin is how a deferred block was opened.
+type Origin uint8
+
+// The origins.
+const (
+	Begun    Origin = iota // by a request of its own
+	Reopened               // by a BEGIN behind the end of the last block
+	Chained                // by AND CHAIN. A failure does not undo its modes, as it does those of a BEGIN
+)
 
 // Status returns the status for a ReadyForQuery.
 func (s *State) Status() byte {
@@ -85,23 +97,39 @@ func (s *State) EndRequest() {
 	}
 }
 
-// Defer takes a BEGIN that the node has answered.
-func (s *State) Defer(sql string) {
+// Defer takes a BEGIN that the node has answered, or one that stands for a chain.
+func (s *State) Defer(sql string, origin Origin) {
 	s.phase.fire(begin)
-	s.block = block{begin: sql}
+	s.block = block{begin: sql, origin: origin}
+}
+
+// Fresh reports whether the block is empty and came with the end of the last, so that its client counts as between transactions.
+func (s *State) Fresh() bool {
+	return s.phase == deferred && s.block.origin != Begun && !s.MidRequest()
 }
 
 // Postpone makes the state that of an idle backend, for the node's own queries ahead of the client's block.
-func (s *State) Postpone() { s.phase, s.postponed = idle, s.phase }
+func (s *State) Postpone() {
+	if !s.away {
+		s.phase, s.postponed, s.away = idle, s.phase, true
+	}
+}
 
-// Resume undoes Postpone.
-func (s *State) Resume() { s.phase, s.postponed = s.postponed, idle }
+// Resume undoes Postpone, if that is in force.
+func (s *State) Resume() {
+	if s.away {
+		s.phase, s.postponed, s.away = s.postponed, idle, false
+	}
+}
 
 // Begin returns the statement that opens the node's block on a backend.
 func (s *State) Begin() string { return cmp.Or(s.block.begin, "BEGIN") }
 
-// Savepoints returns the statements that must follow it.
-func (s *State) Savepoints() (statements []string) {
+// AfterBegin returns the statements that must follow it.
+func (s *State) AfterBegin() (statements []string) {
+	if s.block.origin == Chained {
+		statements = append(statements, "COMMIT AND CHAIN")
+	}
 	for _, name := range s.block.savepoints {
 		statements = append(statements, "SAVEPOINT "+name)
 	}
@@ -120,7 +148,7 @@ func (s *State) Retract() {
 // Strand fails the block, or one that a refused request would have opened. No server has it any more.
 func (s *State) Strand() { s.phase.fire(strand) }
 
-// Mend notes that the node has queued a rollback to a savepoint of its own.
+// Mend takes back the failure of a statement of the node's own. The block is the client's again, or is lost with its backend.
 func (s *State) Mend() { s.phase.fire(mend) }
 
 // End ends the block without a server.
@@ -173,7 +201,7 @@ func (s *State) RollbackTo(name string) bool {
 		return false
 	}
 	s.phase.fire(rewind)
-	s.block = block{begin: s.block.begin, savepoints: s.block.savepoints[:at+1], rewound: true}
+	s.block = block{begin: s.block.begin, origin: s.block.origin, savepoints: s.block.savepoints[:at+1], rewound: true}
 	return true
 }
 

@@ -1,4 +1,5 @@
-"""A transaction runs a function, and ends in COMMIT AND CHAIN. Its session outlives a restart of PostgreSQL in a PAUSE, unless the function has been replaced.
+"""A transaction runs a function, and ends in COMMIT AND CHAIN. Its session outlives a restart of PostgreSQL in a PAUSE.
+It does so even if the function is replaced meanwhile, since the transaction was checked at its end.
 
 Control: no function runs.
 """
@@ -24,7 +25,7 @@ def case(site):
     until(node.ready)
     for name, client in clients.items():
         reply = client.query("SELECT 2")
-        expect(reply.ok == (CONTROL or name == "kept"), f"with a function that is {name}, the next statement gets {reply}")
+        expect(reply.ok, f"with a function that is {name}, the next statement gets {reply}")
 
 
 main(case)
