@@ -7,6 +7,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
 	"github.com/pgcarpool/pgcarpool/internal/session"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
 )
 
 // What an upstream asks of its namesakes in the node's other processes. Its name follows the topic.
@@ -41,7 +42,7 @@ func askKin[Reply any](ctx context.Context, p *upgrade.Process, topic string, re
 
 func (u *upstream) joinKin(p *upgrade.Process, all []*upstream) {
 	u.siblings = all
-	u.pool.SetSiblings(u.instances())
+	u.pool.Node().SetSiblings(u.instances())
 	upgrade.Handle(p, yieldTopic+u.name, func(_ context.Context, plea pool.Plea) (bool, error) { return u.pool.Yield(plea), nil })
 	u.pool.SetKin(func(ctx context.Context, plea pool.Plea) bool {
 		return slices.Contains(askKin[bool](ctx, p, yieldTopic+u.name, plea), true)
@@ -51,8 +52,10 @@ func (u *upstream) joinKin(p *upgrade.Process, all []*upstream) {
 		return struct{}{}, nil
 	})
 	u.pool.SetHerald(func(ctx context.Context, a pool.Accepted) { askKin[struct{}](ctx, p, secretTopic+u.name, a) })
-	upgrade.Handle(p, holdsTopic+u.name, func(context.Context, any) (pool.Holdings, error) { return u.pool.Holdings(), nil })
-	u.kinHoldings = func() []pool.Holdings { return askKin[pool.Holdings](context.Background(), p, holdsTopic+u.name, nil) }
+	upgrade.Handle(p, holdsTopic+u.name, func(context.Context, any) (share.Holdings, error) { return u.pool.Holdings(), nil })
+	u.kinHoldings = func() []share.Holdings {
+		return askKin[share.Holdings](context.Background(), p, holdsTopic+u.name, nil)
+	}
 	upgrade.Handle(p, signalTopic+u.name, u.takeSignal)
 	u.sessions.Kin = func(ctx context.Context, pid uint32) (target *session.Target, instances []string) {
 		target, instances = u.target(pid), u.instances()
@@ -85,7 +88,7 @@ func (u *upstream) takeSignal(_ context.Context, r signalRequest) (signalReply, 
 // instances returns this process's names in any census. Several of its upstreams may lead to one server.
 func (u *upstream) instances() (all []string) {
 	for _, sibling := range u.siblings {
-		all = append(all, sibling.pool.Instance())
+		all = append(all, sibling.pool.Node().Instance())
 	}
 	return all
 }

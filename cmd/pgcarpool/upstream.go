@@ -15,6 +15,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
 )
 
 // upstream is all that serves one cluster, or one set of standbys. A row goes from sessions to engine, and out on a
@@ -34,7 +35,7 @@ type upstream struct {
 	metrics prometheus.Registerer // adds the upstream's name, if the node has several
 	log     *slog.Logger          // likewise
 
-	kinHoldings func() []pool.Holdings
+	kinHoldings func() []share.Holdings
 }
 
 // newUpstream starts one of the given number.
@@ -56,7 +57,7 @@ func (n *node) newUpstream(cfg *config.Config, among int, inherited map[string]l
 		return nil, err
 	}
 	u.pool.Introduce(n.cancels, cfg.Advertised())
-	n.cancels.Consult(u.pool)
+	n.cancels.Consult(u.pool.Node())
 	u.engine = merge.New(cfg.Merge, u.pool, u.metrics, u.log)
 	u.hub = notify.New(u.pool, u.metrics, u.log)
 	u.barrier = barrier.New(u.pool, u.hosts, u.metrics)

@@ -50,7 +50,7 @@ func (p pooled) lease(ctx context.Context, s scope) (lease, error) {
 }
 
 func (p pooled) limit() int  { return p.pool.Limit(pool.Flush) }
-func (p pooled) nodes() int  { return p.pool.Nodes() }
+func (p pooled) nodes() int  { return p.pool.Node().Nodes() }
 func (p pooled) noteStrain() { p.pool.NoteStrain() }
 
 func (p pooled) paused() bool              { return p.pool.Paused() }

@@ -1,10 +1,8 @@
 package session
 
 import (
-	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
@@ -34,13 +32,7 @@ func (s *session) backendIsNeeded() bool {
 
 // takeOwnBackend is part of the login. An error is for the client.
 func (s *session) takeOwnBackend() error {
-	err := s.awaitRoomForPin()
-	if err == nil {
-		err = s.attachNew()
-	}
-	if err == nil {
-		err = s.lease.CountNow()
-	}
+	err := s.attachNew(true)
 	if errors.As(err, new(pool.PinRefusal)) {
 		s.m.metrics.ownBackends.refused.Inc()
 		e := asServerError(err).WithSeverity("FATAL")
@@ -58,15 +50,4 @@ func (s *session) takeOwnBackend() error {
 		return asServerError(err)
 	}
 	return s.save()
-}
-
-// awaitRoomForPin waits only as long as the node may take to see that another client has left. It holds no backend meanwhile.
-func (s *session) awaitRoomForPin() error {
-	const patience, askEvery = 500 * time.Millisecond, 10 * time.Millisecond
-	ctx, stop := context.WithTimeout(s.ctx, patience)
-	defer stop()
-	for !s.m.pool.HasRoomForPin(s.client.Login) && ctx.Err() == nil {
-		time.Sleep(askEvery)
-	}
-	return s.m.pool.RefusalOfPin(s.client.Login)
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/front/auth"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
 )
 
 // Hardened databases withhold the statistics views, so this calls the functions behind them. Other roles' backends
@@ -26,7 +26,7 @@ SELECT pg_catalog.json_build_object(
 	'LacksBarrier', NOT ` + backend.MayBarrierSQL + `,
 	'Replicas', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_get_wal_senders()),
 	'Candidates', ` + backend.CandidatesSQL + `,
-	` + pool.ConnectionsSQL + `)`
+	` + share.ConnectionsSQL + `)`
 
 // database is what the checks need to know of the primary.
 type database struct {
@@ -45,7 +45,7 @@ type database struct {
 	Replicas            int
 	Candidates          int // those of them that may be synchronous
 	LacksBarrier        bool
-	pool.Connections
+	share.Connections
 }
 
 func inspect(ctx context.Context, upstream *primary.Upstream) (database, error) {
@@ -147,7 +147,7 @@ func (db database) budget(nodes, maxBackends int) Finding {
 // share is budget for nodes that size theirs from the server.
 func (db database) share(nodes int) Finding {
 	const s subject = "connections"
-	each := pool.Share(db.Connections, nodes)
+	each := share.OfEach(db.Connections, nodes)
 	sum := fmt.Sprintf("%d x about %d backends; the server allows %d, with %d in use", nodes, each, db.Allowed, db.InUse)
 	switch {
 	case nodes*each > db.Allowed:

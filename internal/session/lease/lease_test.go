@@ -19,7 +19,6 @@ type server struct {
 func (s *server) Send(string, ...string)             { s.queued++ }
 func (s *server) Discard()                           {}
 func (s *server) Rest()                              {}
-func (s *server) Pin() error                         { return nil }
 func (s *server) Irreplaceable(context.Context) bool { return false }
 func (s *server) Rouse(context.Context) error        { return nil }
 func (s *server) PinWait(context.Context) error      { return nil }

@@ -50,7 +50,7 @@ func TestNothingLeaksUnderChaos(t *testing.T) {
 		case 0:
 			lease.Discard()
 		case 1:
-			_ = lease.Pin() // the cap may refuse
+			_ = pinNow(lease) // the cap may refuse
 		}
 		lease.Release()
 		served.Add(1)

@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"time"
-)
 
-const leastGiven = 4 // a flush, a look-up, a pin and another session
+	"github.com/pgcarpool/pgcarpool/internal/upstream/gate"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
+)
 
 // Config sizes a Pool.
 type Config struct {
@@ -25,19 +26,24 @@ type Config struct {
 // DefaultConfig returns the default settings.
 func DefaultConfig() Config {
 	return Config{
-		BusyBackends: 16, Wait: 30 * time.Second, PauseTimeout: 5 * time.Second, OrphanWait: orphanLife,
+		BusyBackends: 16, Wait: 30 * time.Second, PauseTimeout: 5 * time.Second, OrphanWait: gate.OrphanLife,
 		IdleTimeout: time.Minute, LoginCache: 5 * time.Second,
 	}
 }
 
 // MostBackends returns the most that the budget can be.
-func (c Config) MostBackends() int { return cmp.Or(c.MaxBackends, mostAutomatic) }
+func (c Config) MostBackends() int { return cmp.Or(c.MaxBackends, share.MostAutomatic) }
+
+// Limits returns those that the node's processes share.
+func (c Config) Limits() share.Config {
+	return share.Config{Backends: c.MaxBackends, Database: c.DatabaseBackends, Role: c.RoleBackends}
+}
 
 // Validate checks the settings.
 func (c Config) Validate() error {
 	switch {
-	case c.MaxBackends != 0 && c.MaxBackends < leastGiven:
-		return fmt.Errorf("max-backends: must be at least %d, or 0 to share what the server has free", leastGiven)
+	case c.MaxBackends != 0 && c.MaxBackends < share.LeastGiven:
+		return fmt.Errorf("max-backends: must be at least %d, or 0 to share what the server has free", share.LeastGiven)
 	case c.DatabaseBackends < 0:
 		return errors.New("max-database-backends: must not be negative")
 	case c.RoleBackends < 0:

@@ -20,7 +20,7 @@ func (p *Pool) CompleteStartup(ctx context.Context, login backend.Login) (backen
 
 // readDateStyle needs a new backend, since one from before a reload keeps what it got then.
 func (p *Pool) readDateStyle(login backend.Login) (string, error) {
-	lease, err := p.acquireNew(p.ctx, Lookup, login)
+	lease, err := p.Acquire(p.ctx, Request{Class: Lookup, Login: login, New: true})
 	if refusal, ok := errors.AsType[*backend.Refusal](err); ok {
 		return "", refusal.Err
 	} else if err != nil {

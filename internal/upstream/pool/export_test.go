@@ -6,5 +6,5 @@ import "github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 func (p *Pool) Dials(login backend.Login) uint64 {
 	p.mu.Lock()
 	defer p.unlock()
-	return p.group(login).dials
+	return p.account(login).Group().Dials()
 }

@@ -2,69 +2,28 @@ package pool
 
 import (
 	"context"
-	"fmt"
-	"slices"
+	"errors"
 	"time"
 
-	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
-// Lease is the sole use of one backend. Once it has ended, its methods do nothing.
+// Lease is the sole use of one backend. Once it has ended, the methods that return nothing or an error do nothing. The others must not be called.
 type Lease struct {
 	Conn *backend.Conn
 
 	pool *Pool
-	slot *slot // nil once it has ended
+	slot *ledger.Slot // nil once it has ended
 }
 
-// lease hands out a slot that the budget already counts.
-func (p *Pool) lease(s *slot, now time.Time) *Lease {
-	s.state, s.since = leased, now
-	p.served(s)
-	return &Lease{Conn: s.conn, pool: p, slot: s}
-}
+// Opened returns when the backend's login ended.
+func (l *Lease) Opened() time.Time { return l.slot.Opened() }
 
-// Opened returns when the backend's login ended. The lease must not have ended.
-func (l *Lease) Opened() time.Time { return l.slot.opened }
-
-// Lent reports whether the lease has a place that is kept for other logins. It must not have ended.
-func (l *Lease) Lent() bool {
-	l.pool.mu.Lock()
-	defer l.pool.unlock()
-	return l.slot.lent
-}
-
-// Terminate has the server end a leased backend of a login, which no exception handler can prevent as it can a cancel.
-// The caller must keep the lease from ending meanwhile. It reports whether the process has been signalled.
-func (p *Pool) Terminate(ctx context.Context, login backend.Login, conn *backend.Conn) bool {
-	p.mu.Lock()
-	i := slices.IndexFunc(p.slots, func(s *slot) bool { return s.conn == conn && p.current(s) })
-	if i >= 0 {
-		p.noteEnd(p.slots[i], false) // it is no sign of a purge
-	}
-	p.unlock()
-	return i >= 0 && p.terminate(ctx, process{login, conn, nil})
-}
-
-// process is a server process of the node's.
-type process struct {
-	login backend.Login
-	conn  *backend.Conn
-	ended *func() // see Enter
-}
-
-func (p *Pool) terminate(ctx context.Context, one process) bool {
-	sql := fmt.Sprintf(terminateSQL, one.conn.PID, sqltext.QuoteLiteral(one.login.User))
-	rows, _ := p.QueryOwn(ctx, sql+" AND pg_catalog.pg_has_role(usesysid, 'USAGE')")
-	if len(rows) == 0 { // the proxy's role lacks the right
-		rows, _ = p.ScriptAs(ctx, one.login, "SET LOCAL ROLE NONE; "+sql)
-	}
-	return len(rows) == 1
-}
-
-const terminateSQL = `SELECT pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.pg_stat_get_activity(%d)
-WHERE pg_catalog.nameeq(pg_catalog.pg_get_userbyid(usesysid), %s)`
+// Lent reports whether the lease has a place that is kept for other logins.
+func (l *Lease) Lent() bool { return locked(l.pool, l.slot.Lent) }
 
 // Release returns a backend that is at ReadyForQuery outside a transaction. One
 // that is pinned, has listened, has failed or has unread input is closed.
@@ -74,30 +33,110 @@ func (l *Lease) Release() { l.end(true) }
 func (l *Lease) Discard() { l.end(false) }
 
 func (l *Lease) end(reuse bool) {
-	p, now := l.pool, time.Now()
+	now := time.Now()
+	l.change(func(s *ledger.Slot) {
+		l.slot = nil
+		if reuse && s.Returns() && l.Conn.Recycle() {
+			l.pool.stepAt(ledger.Release{Slot: s}, now)
+		} else {
+			l.pool.stepAt(ledger.Drop{Slot: s}, now)
+		}
+		l.pool.dispatchAt(now)
+	})
+}
+
+// change calls do under the pool's lock, unless the lease has ended.
+func (l *Lease) change(do func(*ledger.Slot)) {
+	l.pool.mu.Lock()
+	defer l.pool.unlock()
+	if l.slot != nil {
+		do(l.slot)
+	}
+}
+
+// PinWait marks a backend that its client keeps between transactions. It waits for room for at most Config.Wait.
+// The error is ctx's, a PinRefusal or another *wire.Error.
+func (l *Lease) PinWait(ctx context.Context) error {
+	var r *ledger.Request
+	l.change(func(s *ledger.Slot) {
+		r = l.pool.spareRequests.Get().(*ledger.Request)
+		l.pool.step(ledger.Pin{Slot: s, Request: r})
+	})
+	if r == nil {
+		return nil
+	} else if !l.pool.await(ctx, r) {
+		return ctx.Err()
+	}
+	_, err := l.pool.takeAnswer(r)
+	return err
+}
+
+// PinPastCap is PinWait for a backend that has the only copy of something, and must keep it for as long as another session holds a lock.
+func (l *Lease) PinPastCap() { l.change(func(s *ledger.Slot) { l.pool.step(ledger.Pin{Slot: s}) }) }
+
+// Unpin declares that the backend holds none of the state for which it was pinned.
+func (l *Lease) Unpin() {
+	l.change(func(s *ledger.Slot) {
+		l.pool.step(ledger.Unpin{Slot: s})
+		l.pool.dispatch()
+	})
+}
+
+// Rest declares that the backend has no transaction open, and starts none before Rouse. A pause does not wait for it.
+func (l *Lease) Rest() {
+	l.change(func(s *ledger.Slot) { l.pool.stepAt(ledger.Rest{Slot: s}, time.Time{}) })
+}
+
+// Rouse ends a rest, once the gate is open. It waits for at most Config.Wait.
+// After an error, which is ctx's or a *wire.Error, the lease still rests.
+func (l *Lease) Rouse(ctx context.Context) error {
+	l.pool.mu.Lock()
+	defer l.pool.unlock()
+	err := l.pool.awaitGate(ctx)
+	if err == nil && l.slot != nil {
+		l.pool.stepAt(ledger.Rouse{Slot: l.slot}, time.Time{})
+	}
+	return err
+}
+
+// StandAlone says that the client may be copying its own database; see leaveTemplate.
+func (l *Lease) StandAlone() { l.change(func(s *ledger.Slot) { s.Copies = time.Now() }) }
+
+// Irreplaceable reports whether a backend is the last of a login whose password the server no longer accepts.
+// It finds out by logging in. Any other is not used again, so that two cannot each count on the other.
+func (l *Lease) Irreplaceable(ctx context.Context) bool {
+	p := l.pool
+	p.mu.Lock()
+	a := login.AccountOf(l.slot.Group())
+	newest, last := a.Login(), a.HasSecret() && l.slot.IsLast()
+	found, lapsed := a.Lapsed()
+	if !last {
+		p.step(ledger.Spend{Slot: l.slot})
+	}
+	if p.unlock(); !last || lapsed && time.Since(found) < primary.LastBackoff {
+		return last
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.connectTimeout())
+	defer cancel()
+	other, err := p.try(ctx, newest, ledger.Request{Kind: backend.Internal, Gentle: true})
+	if err == nil {
+		other.Release()
+	}
+	if refusal, ok := errors.AsType[*backend.Refusal](err); !ok || refusal.Err.Class() != "28" {
+		return false
+	}
 	p.mu.Lock()
 	defer p.unlock()
-	s := l.slot
-	if s == nil {
-		return
-	}
-	reuse = reuse && !s.pinned && s.queue.class != Listen && s.conn.Recycle()
-	l.slot, s.resting, s.cold = nil, s.resting && !reuse, false // one that is closed at rest will run nothing
-	if p.crowd.advance(now); s.busy {
-		p.crowd.observe(now, now.Sub(s.since))
-		s.queue.times.note(now.Sub(s.since))
-	}
-	if s.kind == backend.General {
-		s.group.returned = now
-	}
-	p.discharge(s)
-	if reuse {
-		s.keeper = s.conn.HasPrepared()
-		p.served(s)
-		p.park(s, now)
-	} else {
-		p.discardSlot(s)
-	}
-	p.dispatchAt(now)
-	p.relieveDialer(s.group, now)
+	a.NoteLapse(newest.Secret, time.Now())
+	return true
+}
+
+// LastOfRefused reports whether a backend is the last of a login that the server has refused. Unlike Irreplaceable, it asks nobody.
+func (l *Lease) LastOfRefused() bool {
+	l.pool.mu.Lock()
+	defer l.pool.unlock()
+	g := l.slot.Group()
+	a := login.AccountOf(g)
+	_, lapsed := a.Lapsed()
+	return (g.Refusal() != nil && !g.Limited() || lapsed) && a.HasSecret() && l.slot.IsLast()
 }

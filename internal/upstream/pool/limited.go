@@ -4,43 +4,38 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 )
+
+// ConnectionLimits are the server's limits for a login's role and database. One that is not positive is none.
+type ConnectionLimits struct{ Role, Database int }
+
+// FewPins reports whether at most a quarter of the room for pins is taken, or one place if that leaves another.
+// That must hold for the node, and under each limit on the login's role or database.
+func (p *Pool) FewPins(login backend.Login, server ConnectionLimits) bool {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.ledger.FewPins(ledger.Key{Database: login.Database, User: login.User}, server.Role, server.Database)
+}
 
 // HasOnePlace reports whether a login has a CONNECTION LIMIT of one, and that backend may be pinned.
 func (p *Pool) HasOnePlace(login backend.Login) bool {
 	p.mu.Lock()
 	defer p.unlock()
-	g := p.group(login)
-	role, database := g.rights.Limits()
-	return (role == 1 || database == 1) && (g.pinned > 0 || p.mayPin(g))
+	a := p.account(login)
+	role, database := a.ConnectionLimits()
+	return (role == 1 || database == 1) && (a.Group().Pins() > 0 || p.ledger.MayPin(a.Group()))
 }
 
 // FitsLimit reports whether a login has a CONNECTION LIMIT that would admit each of its clients directly, and whether that has lately refused a backend.
 func (p *Pool) FitsLimit(login backend.Login) (fits, reached bool) {
 	p.mu.Lock()
 	defer p.unlock()
-	g := p.group(login)
-	role, database := g.rights.Limits()
-	within := func(limit int) bool { return limit <= 0 || g.members.Len() <= limit }
-	return max(role, database) > 0 && within(role) && within(database), g.limited() && time.Since(g.retry) < lastBackoff
-}
-
-// HasRoomForPin reports whether a backend of a login could be pinned now.
-func (p *Pool) HasRoomForPin(login backend.Login) bool {
-	p.mu.Lock()
-	defer p.unlock()
-	return p.mayPin(p.group(login))
-}
-
-// RefusalOfPin returns the error that Lease.Pin would give such a backend now, or nil.
-func (p *Pool) RefusalOfPin(login backend.Login) error {
-	p.mu.Lock()
-	defer p.unlock()
-	if g := p.group(login); !p.mayPin(g) {
-		return p.refusePin(g)
-	}
-	return nil
+	a := p.account(login)
+	role, database := a.ConnectionLimits()
+	within := func(limit int) bool { return limit <= 0 || a.Count() <= limit }
+	return max(role, database) > 0 && within(role) && within(database), a.Group().JustLimited(time.Now())
 }
 
 // MostPins returns how many backends of one login may be pinned, in a budget of a size.
-func MostPins(size int) int { return (&budget{size: size}).maxHeld(false) }
+func MostPins(size int) int { return ledger.RoomIn(size, false).Pins }

@@ -10,6 +10,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 )
 
 // This file lends backends to package login, which judges what they answer.
@@ -19,34 +20,57 @@ func (p *Pool) Stamp(ctx context.Context, database, user string) (logins.Stamp, 
 	stamp, err := p.stamps.Read(ctx, database, user)
 	p.mu.Lock()
 	defer p.unlock()
-	if g := p.groups[groupKey{database: database, user: user}]; g != nil {
-		stamp.Lost, stamp.Changes = g.lost, g.changes
+	if a := p.accounts.Find(database, user); a != nil {
+		a.Complete(&stamp)
 	}
 	return stamp, err
+}
+
+// queryStamp is QueryOwn, after which no earlier reload is left uncounted.
+func (p *Pool) queryStamp(ctx context.Context, sql string, args ...string) (rows [][]string, err error) {
+	var lease *Lease
+	acquire := func() (_ *Lease, err error) {
+		lease, err = p.acquireOwn(ctx, Request{stamps: true})
+		return lease, err
+	}
+	err = p.lookUp(ctx, acquire, uncancelled(func(ctx context.Context, conn *backend.Conn) error {
+		asked := time.Now()
+		if rows, err = conn.QueryPrepared(ctx, sql, args...); err != nil {
+			return err
+		}
+		lease.change(func(s *ledger.Slot) {
+			if !s.IsHearer() {
+				p.reloads.NoteBad()
+			}
+			p.step(ledger.Stamped{Group: s.Group(), At: asked})
+		})
+		return nil
+	}))
+	return rows, err
 }
 
 // Verify opens a new backend with exactly this login, whose role had the stamp before.
 // The error is a *backend.Refusal if the server said no.
 func (p *Pool) Verify(ctx context.Context, login backend.Login, before logins.Stamp) (logins.Admission, error) {
 	began := time.Now()
-	lease, err := p.acquireFresh(ctx, login, backend.Internal, request{roleHash: before.Role, gentle: true})
-	if wire.HasCode(err, codeTooMany) && p.mayMakeRoom(ctx, login) {
-		lease, err = p.acquireFresh(ctx, login, backend.Internal, request{roleHash: before.Role})
+	lease, err := p.try(ctx, login, ledger.Request{Kind: backend.Internal, RoleHash: before.Role, Gentle: true})
+	if wire.HasCode(err, ledger.CodeTooMany) && p.mayMakeRoom(ctx, login) {
+		lease, err = p.try(ctx, login, ledger.Request{Kind: backend.Internal, RoleHash: before.Role})
 	}
 	if err != nil {
 		return logins.Admission{}, err
 	}
 	conn := lease.Conn
-	admission := logins.Admission{Method: conn.Method, Defaults: lease.slot.defaults, Warnings: conn.Warnings, Identified: conn.Identified}
+	admission := logins.Admission{Method: conn.Method, Defaults: lease.slot.Defaults(), Warnings: conn.Warnings, Identified: conn.Identified}
 	asksRules := conn.Method == backend.Trust && !conn.TellsIdentity()
 	if own := p.Own(); login.User == own.User && login.Database == own.Database && conn.Param("is_superuser") == "off" && p.unused(login) {
 		conn.Quit() // mostly for the console, and all nodes share this role's connection limit
-	} else if role, database := before.Rights.Limits(); max(role, database) > 0 && lease.hasIdleTwin() {
+	} else if role, database := before.Rights.Limits(); max(role, database) > 0 && locked(p, lease.slot.HasIdleTwin) {
 		conn.Quit() // where each login needs a trial, these would fill the limit
 	}
 	lease.Release()
 	p.mu.Lock()
-	p.learnRights(p.group(login), before.Rights, began)
+	p.account(login).LearnRights(before.Rights, began)
 	p.unlock()
 	if asksRules {
 		admission.Identified, err = p.HasIdentRule(ctx, login, backend.NoReplication)
@@ -54,24 +78,16 @@ func (p *Pool) Verify(ctx context.Context, login backend.Login, before logins.St
 	return admission, err
 }
 
-func (l *Lease) hasIdleTwin() bool {
-	l.pool.mu.Lock()
-	defer l.pool.unlock()
-	return l.slot.group.has(func(s *slot) bool { return s.state == idle && s.kind == l.slot.kind && s.startsLike(l.slot) })
-}
-
-// learnRights takes those under which a trial has succeeded. A backend from before may be in a role whose name is now another's.
-func (p *Pool) learnRights(g *group, rights logins.Rights, read time.Time) {
-	if rights != g.rights && g.above.Learn(rights) {
-		p.spend(g, func(s *slot) bool { return s.dialled.Before(read) })
-	}
-	g.rights = rights
-}
-
 func (p *Pool) unused(login backend.Login) bool {
+	return locked(p, func() bool { return p.account(login).Count() == 0 })
+}
+
+// limited reports whether a login is at a connection limit.
+func (p *Pool) limited(login backend.Login) bool {
 	p.mu.Lock()
 	defer p.unlock()
-	return p.group(login).members.Len() == 0
+	a := p.accounts.Find(login.Database, login.User)
+	return a != nil && a.Group().Limited()
 }
 
 const shutSQL = `SELECT 1 FROM pg_catalog.pg_roles WHERE rolname = $1 AND rolconnlimit = 0
@@ -79,11 +95,7 @@ UNION ALL SELECT 1 FROM pg_catalog.pg_database WHERE datname = $2 AND datconnlim
 
 // mayMakeRoom reports whether a login is at a connection limit under which a new backend could take an old one's place.
 func (p *Pool) mayMakeRoom(ctx context.Context, login backend.Login) bool {
-	p.mu.Lock()
-	g := p.groups[keyOf(login, backend.Internal)]
-	limited := g != nil && g.limited()
-	p.unlock()
-	if !limited {
+	if !p.limited(login) {
 		return false
 	}
 	shut, _ := p.QueryOwn(ctx, shutSQL, login.User, login.Database) // if the catalogs are withheld, only a trial tells
@@ -111,7 +123,7 @@ func needsRight(login backend.Login) bool {
 
 func (p *Pool) profile(ctx context.Context, login backend.Login, settings settings.Set, since time.Time) (*logins.Profile, error) {
 	p.mu.Lock()
-	login.Defaults = cmp.Or(login.Defaults, p.group(login).defaults)
+	login.Defaults = cmp.Or(login.Defaults, p.account(login).Defaults())
 	p.unlock()
 	return p.profiles.Get(ctx, login, settings, since)
 }
@@ -121,7 +133,9 @@ func (p *Pool) lookUpAs(login backend.Login, settings settings.Set, exchange fun
 	if err := p.retryOptions(login); err != nil {
 		return err
 	}
-	acquire := func() (*Lease, error) { return p.acquire(p.ctx, borrowing(sessionLenders), login, settings) }
+	acquire := func() (*Lease, error) {
+		return p.Acquire(p.ctx, Request{Class: Lookup, Login: login, Settings: settings, lenders: ledger.SessionLenders})
+	}
 	return p.lookUp(p.ctx, acquire, uncancelled(func(ctx context.Context, conn *backend.Conn) error {
 		conn.Lent = true
 		if err := conn.Configure(ctx, settings); err != nil {
@@ -137,7 +151,7 @@ func (p *Pool) retryOptions(login backend.Login) error {
 	if !needsRight(login) {
 		return nil
 	}
-	lease, err := p.acquireNew(p.ctx, Lookup, login)
+	lease, err := p.Acquire(p.ctx, Request{Class: Lookup, Login: login, New: true})
 	if err == nil {
 		lease.Release()
 	} else if refusal, ok := errors.AsType[*backend.Refusal](err); !ok || refusesOptions(refusal) {
@@ -166,6 +180,6 @@ func (p *Pool) ProfileUnlessHeld(ctx context.Context, login backend.Login, setti
 func (p *Pool) allHeld(login backend.Login) bool {
 	p.mu.Lock()
 	defer p.unlock()
-	g := p.group(login)
-	return g.limited() && !g.has(func(s *slot) bool { return s.state != leased || s.kind != backend.General })
+	g := p.account(login).Group()
+	return g.Limited() && !g.Has(func(s *ledger.Slot) bool { return !s.Out() || s.Kind() != backend.General })
 }

@@ -8,34 +8,38 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/gate"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 )
 
 // maxUnknown bounds the logins that wait to be tried for the first time.
 const maxUnknown = 1000
 
-// acquireFresh leases a new backend, for a request of which r has the particulars. Logins that
+var errBusy = wire.Errorf(ledger.CodeTooMany, "too many different logins are being checked; try again")
+
+// try leases a new backend with exactly this login, for a look-up of which r has the particulars. Logins that
 // have clients go first, so that a flood of wrong names or passwords does not hold them up.
-func (p *Pool) acquireFresh(ctx context.Context, login backend.Login, kind backend.Kind, r request) (*Lease, error) {
+func (p *Pool) try(ctx context.Context, login backend.Login, r ledger.Request) (*Lease, error) {
 	p.mu.Lock()
-	g := p.groups[keyOf(login, kind)]
-	urgent := kind == backend.Own || g != nil && g.members.Len() > 0 && (login.Secret.IsZero() || login.Secret == g.secret)
-	if !urgent && p.waiting(Lookup) >= maxUnknown {
+	a := p.accounts.Find(login.Database, login.User)
+	r.Urgent = r.Kind == backend.Own || a != nil && a.Count() > 0 && (login.Secret.IsZero() || login.Secret == a.Login().Secret)
+	if !r.Urgent && p.ledger.Waiting(Lookup) >= maxUnknown {
 		p.unlock()
 		return nil, errBusy
 	}
-	q := p.groupFor(backend.Login{Database: login.Database, User: login.User}, kind).queue(use{class: Lookup, kind: kind})
-	r.queue, r.fresh, r.secret, r.urgent, r.arrived = q, true, login.Secret, urgent, time.Now()
-	return p.wait(ctx, &r)
+	r.Group = p.accounts.Open(backend.Login{Database: login.Database, User: login.User}, r.Kind).Group()
+	r.Class, r.Fresh, r.Secret = Lookup, true, login.Secret
+	return p.lease(ctx, &r, time.Now())
 }
 
-// acquireOwn leases a backend of the proxy's own login. After a refusal it dials anew, since the password may have changed.
-func (p *Pool) acquireOwn(ctx context.Context, fresh bool) (*Lease, error) {
-	if !fresh {
-		if lease, err := p.acquire(ctx, use{class: Lookup, kind: backend.Own}, p.Own(), settings.Set{}); !loginRefused(err) {
+// acquireOwn leases a backend of the proxy's own login for a look-up. After a refusal it dials anew, since the password may have changed.
+func (p *Pool) acquireOwn(ctx context.Context, r Request) (*Lease, error) {
+	if r.Class, r.Login, r.own = Lookup, p.Own(), true; !r.New {
+		if lease, err := p.Acquire(ctx, r); !loginRefused(err) {
 			return lease, err
 		}
 	}
-	return p.acquireFresh(ctx, p.Own(), backend.Own, request{})
+	return p.try(ctx, p.Own(), ledger.Request{Kind: backend.Own})
 }
 
 // loginRefused reports whether a request failed because the server does not admit its login.
@@ -55,7 +59,7 @@ func (p *Pool) queryOwnPrepared(ctx context.Context, sql string, args ...string)
 
 // WithOwn runs a harmless exchange as the proxy's own user, in the upstream URL's database.
 func (p *Pool) WithOwn(ctx context.Context, exchange func(context.Context, *backend.Conn) error) error {
-	return p.lookUp(ctx, func() (*Lease, error) { return p.acquireOwn(ctx, false) }, exchange)
+	return p.lookUp(ctx, func() (*Lease, error) { return p.acquireOwn(ctx, Request{}) }, exchange)
 }
 
 type queryMethod func(*backend.Conn, context.Context, string, ...string) ([][]string, error)
@@ -85,7 +89,7 @@ func (p *Pool) WithLogin(ctx context.Context, login backend.Login, exchange func
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	go p.whenLimited(ctx, login, giveUp)
-	acquire := func() (*Lease, error) { return p.acquire(ctx, borrowing(flushLenders), login, settings.Set{}) }
+	acquire := func() (*Lease, error) { return p.Acquire(ctx, aside(login)) }
 	return p.lookUp(context.WithoutCancel(ctx), acquire, func(ctx context.Context, conn *backend.Conn) (err error) {
 		if conn.HasOtherRole() {
 			err = conn.Configure(ctx, settings.Set{})
@@ -116,21 +120,18 @@ func (p *Pool) ScriptAs(ctx context.Context, login backend.Login, sql string) (r
 func (p *Pool) Aside(login backend.Login) (ready, room bool) {
 	p.mu.Lock()
 	defer p.unlock()
-	g := p.groupFor(login, backend.Internal)
-	u, now := borrowing(flushLenders), time.Now()
-	u.defaults, u.startup = login.Defaults, login.Startup
-	q := g.queue(u)
-	if q.requests.Len() > 0 && !q.expectsKeeper(now) || !p.admits(q, now) {
-		return false, false
-	}
-	ready = p.suitable(q, settings.Set{}) != nil || q.expectsLender(briefLease, now) || q.expectsKeeper(now)
-	plenty := 2*len(p.slots) < p.budget.places() || len(g.slots) >= roomyShare
-	return ready, plenty && g.refusal == nil && p.full.refusal == nil
+	var r ledger.Request
+	p.describe(&r, new(aside(login)))
+	return p.ledger.Foresee(r, time.Now())
+}
+
+func aside(login backend.Login) Request {
+	return Request{Class: Lookup, Login: login, lenders: ledger.FlushLenders}
 }
 
 // stopAbandoned cancels the statement of a closed backend. One that waits for a standby would not notice the close.
 func (p *Pool) stopAbandoned(conn *backend.Conn) {
-	ctx, cancel := context.WithTimeout(context.Background(), p.upstream.Config().ConnectTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), p.connectTimeout())
 	defer cancel()
 	_ = conn.Cancel(ctx) // the server may be gone
 }
@@ -143,10 +144,7 @@ func (p *Pool) whenLimited(ctx context.Context, login backend.Login, do func()) 
 			return
 		case <-tick:
 		}
-		p.mu.Lock()
-		limited := p.group(login).limited()
-		p.unlock()
-		if limited {
+		if p.limited(login) {
 			do()
 		}
 	}
@@ -159,7 +157,7 @@ func (p *Pool) lookUp(ctx context.Context, acquire func() (*Lease, error), excha
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(ctx, p.upstream.Config().ConnectTimeout)
+		ctx, cancel := context.WithTimeout(ctx, p.connectTimeout())
 		err = exchange(ctx, lease.Conn)
 		cancel()
 		lease.Release()
@@ -168,5 +166,5 @@ func (p *Pool) lookUp(ctx context.Context, acquire func() (*Lease, error), excha
 		}
 		p.log.Warn("a look-up lost its backend", "error", err)
 	}
-	return unavailable()
+	return gate.Unavailable()
 }

@@ -3,13 +3,23 @@ package pool
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 )
 
 type metrics struct {
-	waits     [classes]prometheus.Observer
+	waits     [ledger.Classes]prometheus.Observer
 	dials     *prometheus.CounterVec
 	refusals  *prometheus.CounterVec
 	evictions prometheus.Counter
+}
+
+var reasons = [...]string{ledger.TimedOut: "timeout", ledger.LoginRefused: "login", ledger.NoPin: "pin"}
+
+func (m *metrics) countRefusal(why ledger.Reason) {
+	if why != ledger.Uncounted {
+		m.refusals.WithLabelValues(reasons[why]).Inc()
+	}
 }
 
 func (p *Pool) register(reg prometheus.Registerer) {
@@ -23,16 +33,14 @@ func (p *Pool) register(reg prometheus.Registerer) {
 	}
 	gauge := func(name, help string, labels prometheus.Labels, read func() int) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 {
-			p.mu.Lock()
-			defer p.unlock()
-			return float64(read())
+			return float64(locked(p, read))
 		})
 	}
 
 	p.metrics.dials = counters("pgcarpool_backend_dials_total", "Attempts to log in to the database.",
 		"outcome", "opened", "refused", "full", "unreachable")
 	p.metrics.refusals = counters("pgcarpool_backend_refusals_total", "Requests that got no backend or no pin.",
-		"reason", "timeout", "login", "pin")
+		"reason", reasons[ledger.TimedOut:]...)
 	p.metrics.evictions = factory.NewCounter(prometheus.CounterOpts{
 		Name: "pgcarpool_backend_evictions_total", Help: "Idle backends closed to make room for another.",
 	})
@@ -40,21 +48,21 @@ func (p *Pool) register(reg prometheus.Registerer) {
 		Name: "pgcarpool_backend_wait_seconds", Help: "Time waited by requests that found no backend at once.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 4, 9),
 	}, []string{"class"})
-	for class := range classes {
+	for class := range ledger.Classes {
 		labels := prometheus.Labels{"class": class.String()}
 		p.metrics.waits[class] = waits.With(labels)
-		gauge("pgcarpool_backends_leased", "Backends in use.", labels, func() int { return p.budget.leased[class] })
-		gauge("pgcarpool_backend_waiters", "Requests that wait for a backend.", labels, func() int { return p.waiting(class) })
+		gauge("pgcarpool_backends_leased", "Backends in use.", labels, func() int { return p.ledger.Leased(class) })
+		gauge("pgcarpool_backend_waiters", "Requests that wait for a backend.", labels, func() int { return p.ledger.Waiting(class) })
 	}
-	gauge("pgcarpool_backends", "Connections to the database.", nil, func() int { return len(p.slots) })
-	gauge("pgcarpool_backends_pinned", "Backends that one client keeps.", nil, func() int { return p.budget.pinned })
+	gauge("pgcarpool_backends", "Connections to the database.", nil, func() int { return len(p.ledger.Slots()) })
+	gauge("pgcarpool_backends_pinned", "Backends that one client keeps.", nil, p.ledger.Pins)
 	gauge("pgcarpool_backend_budget", "Backends allowed: max-backends or the node's share of the server, or fewer while the database is full.", nil,
-		func() int { return p.budget.places() })
+		p.ledger.Places)
 	gauge("pgcarpool_backends_busy_limit", "Brief transactions that may run at once while the server gains from no more, or 0 for no limit.", nil,
-		func() int { return int(p.crowd.limit) })
-	gauge("pgcarpool_primary_generation", "Rises when the primary restarts or changes.", nil, func() int { return int(p.generation) })
+		p.ledger.BusyLimit)
+	gauge("pgcarpool_primary_generation", "Rises when the primary restarts or changes.", nil, func() int { return int(p.ledger.Generation()) })
 	gauge("pgcarpool_primary_up", "1 while a writable primary answers.", nil, func() int {
-		if p.outage.Cause != nil || p.monitor.Health() != nil {
+		if p.gate.Down() || p.monitor.Health() != nil {
 			return 0
 		}
 		return 1

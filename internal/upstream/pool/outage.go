@@ -10,11 +10,10 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
 )
-
-// lastBackoff is the pause after a refused login or a full server.
-const lastBackoff = primary.LastBackoff
 
 // monitored is the pool as a primary.Node.
 type monitored struct{ *Pool }
@@ -22,7 +21,7 @@ type monitored struct{ *Pool }
 // OwnLoginWrites asks once in each pause, since no client of this process may have logged in to that database.
 func (p monitored) OwnLoginWrites() bool {
 	p.mu.Lock()
-	asked, own := p.triggerAsked.After(p.pausedAt), p.Own()
+	asked, own := p.triggerAsked.After(p.gate.LatestPause().Began), p.Own()
 	p.triggerAsked = time.Now()
 	if p.unlock(); !asked {
 		_, _ = p.stamps.Read(p.ctx, own.Database, own.User) // after an error, an earlier stamp counts
@@ -31,7 +30,7 @@ func (p monitored) OwnLoginWrites() bool {
 }
 
 func (p monitored) WithOwn(ctx context.Context, fresh bool, check func(*backend.Conn) error) error {
-	lease, err := p.acquireOwn(ctx, fresh)
+	lease, err := p.acquireOwn(ctx, Request{New: fresh})
 	if err != nil {
 		return p.unchecked(err)
 	}
@@ -47,13 +46,13 @@ func (p monitored) WithOwn(ctx context.Context, fresh bool, check func(*backend.
 	}
 	p.mu.Lock()
 	defer p.unlock()
-	if lease.Conn.Generation == p.generation {
+	if lease.Conn.Generation == p.ledger.Generation() {
 		if errors.Is(err, context.DeadlineExceeded) {
-			p.outage.Stalled = true
+			p.gate.Stall()
 		} else if errors.Is(err, backend.ErrNotPrimary) {
 			p.noteFence(err)
 		}
-		p.extendOutage(err, time.Now())
+		p.extendOutage(err)
 	}
 	return err
 }
@@ -61,11 +60,11 @@ func (p monitored) WithOwn(ctx context.Context, fresh bool, check func(*backend.
 func (p monitored) Moved() {
 	p.mu.Lock()
 	defer p.unlock()
-	p.outage.Hasten()
-	p.closeSlots(func(s *slot) bool {
-		left := s.conn.Generation != p.upstream.Generation()
+	p.gate.Hasten()
+	p.closeSlots(func(s *ledger.Slot) bool {
+		left := s.Conn().Generation != p.upstream.Generation()
 		if left { // a goodbye would only keep its place
-			s.conn.Close()
+			s.Conn().Close()
 		}
 		return left
 	})
@@ -84,20 +83,22 @@ func (p monitored) Checked(conn *backend.Conn, loaded string, due time.Time) (ti
 	if p.dropReplaced(conn) {
 		return due, nil
 	}
-	if p.reloads.NoteText(loaded); time.Until(due) > 0 && isNodeName(conn.Param(settings.ApplicationName)) {
+	if p.reloads.NoteText(loaded); time.Until(due) > 0 && share.IsNodeName(conn.Param(settings.ApplicationName)) {
 		return due, nil
 	}
 	next, err := p.takeCensus(conn)
 	return time.Now().Add(next), err
 }
 
+const vacateWait = 250 * time.Millisecond
+
 // Vacate opens no backend, which would wait too.
 func (p monitored) Vacate(ctx context.Context) {
 	p.mu.Lock()
-	free := p.outage.Cause == nil && p.count(func(s *slot) bool { return s.kind == backend.Own && s.state == idle }) > 0
+	free := !p.gate.Down() && p.ledger.Has(func(s *ledger.Slot) bool { return s.Kind() == backend.Own && s.State() == ledger.Idle })
 	p.unlock()
 	if free {
-		ctx, cancel := context.WithTimeout(ctx, stuckAfter) // another may take it first
+		ctx, cancel := context.WithTimeout(ctx, vacateWait) // another may take it first
 		defer cancel()
 		_ = p.WithOwn(ctx, false, p.vacate) // no answer starts an outage
 	}
@@ -115,35 +116,32 @@ func (p *Pool) vacate(conn *backend.Conn) error {
 func (p *Pool) dropReplaced(conn *backend.Conn) (dropped bool) {
 	roles := map[string]bool{}
 	p.mu.Lock()
-	for _, s := range p.slots {
-		if s.kind == backend.Own && s.conn != nil && p.current(s) {
-			roles[s.conn.Role()] = true
+	for _, s := range p.ledger.Slots() {
+		if s.Kind() == backend.Own && s.Conn() != nil && p.ledger.Current(s) {
+			roles[s.Conn().Role()] = true
 		}
 	}
 	p.unlock()
 	for role := range roles {
 		if p.upstream.Replaced(p.ctx, conn, role) {
-			p.closeOwn(func(s *slot) bool { return s.conn != nil && s.conn.Role() == role })
+			p.closeOwn(func(s *ledger.Slot) bool { return s.Conn() != nil && s.Conn().Role() == role })
 			dropped = dropped || role == conn.Role()
 		}
 	}
 	return dropped
 }
 
-func (p *Pool) closeOwn(chosen func(*slot) bool) {
+func (p *Pool) closeOwn(chosen func(*ledger.Slot) bool) {
 	p.mu.Lock()
 	defer p.unlock()
-	for _, s := range p.slots {
-		s.spent = s.spent || s.kind == backend.Own && chosen(s)
-	}
-	p.closeIdle(func(s *slot) bool { return s.kind == backend.Own && s.spent })
+	p.spend(func(s *ledger.Slot) bool { return s.Kind() == backend.Own && chosen(s) })
 }
 
 // unchecked judges a check that got no backend. A node whose backends are all busy is still serving.
 func (p *Pool) unchecked(err error) error {
 	p.mu.Lock()
 	defer p.unlock()
-	if wire.HasCode(err, codeTooMany) && len(p.slots) > 0 {
+	if wire.HasCode(err, ledger.CodeTooMany) && len(p.ledger.Slots()) > 0 {
 		return nil
 	}
 	return fmt.Errorf("log in as the upstream URL's user: %w", err)
@@ -152,60 +150,50 @@ func (p *Pool) unchecked(err error) error {
 // noteFence keeps new transactions from a demoted server, which keeps its sockets open. It goes before extendOutage.
 // On a read-only one the node's own backends stay, since no new login may be able to see the fence lifted.
 func (p *Pool) noteFence(cause error) {
-	if p.upstream.Config().Standby && !p.outage.Fenced { // it has been promoted, and no other may serve its clients
-		for _, g := range p.groups {
-			p.evict(g, func(m *member) bool { return m.defaults != nil })
-		}
+	if p.upstream.Config().Standby && !p.gate.Fenced() { // it has been promoted, and no other may serve its clients
+		p.evict(func(m *login.Member) bool { return m.Defaults != nil })
 	}
-	p.outage.Fenced, p.passedSinceFence = true, false
-	for _, s := range p.slots {
-		s.spent = s.spent || s.kind != backend.Own || s.state == dialing || !errors.Is(cause, backend.ErrReadOnly)
-	}
-	p.closeIdle(func(s *slot) bool { return s.spent })
+	p.gate.Fence()
+	p.spend(func(s *ledger.Slot) bool {
+		return s.Kind() != backend.Own || s.LogsIn() || !errors.Is(cause, backend.ErrReadOnly)
+	})
 }
 
-// notePassed lifts a fence at the second check that passes, since the first may have begun before it.
 func (p *Pool) notePassed(conn *backend.Conn) {
 	p.mu.Lock()
 	defer p.unlock()
-	if p.outage.Fenced && p.outage.Cause == nil && !conn.Blind() {
-		p.outage.Fenced, p.passedSinceFence = !p.passedSinceFence, true
+	if p.gate.Fenced() && !conn.Blind() {
+		p.gate.Pass()
 		p.dispatch()
 	}
 }
 
 // extendOutage puts off the next dial. Statements wait for it; logins fail now.
-func (p *Pool) extendOutage(cause error, now time.Time) {
-	if p.closed {
+func (p *Pool) extendOutage(cause error) {
+	if p.gate.Closed() {
 		return
 	}
-	if p.outage.Cause == nil {
+	if !p.gate.Down() {
 		p.dropAbandoned()
 	}
-	if p.outage.Extend(cause, p.nodes(), now) {
+	if p.gate.Fail(cause, p.node.Nodes(), time.Now()) {
 		message := "cannot reach a writable database"
 		if p.upstream.Config().Standby {
 			message = "cannot reach a standby"
 		}
 		p.note(slog.LevelError, message, "error", cause)
 	}
-	p.refuseQueued(func(q *queue) error {
-		if q.class != Lookup {
-			return nil
-		}
-		return unavailable()
-	})
+	p.step(ledger.Unreachable{})
 }
 
-func (p *Pool) endOutage() {
-	if p.outage.Cause != nil {
+// endOutage takes the server's answer to a login, and what tells the gate of that.
+func (p *Pool) endOutage(tell func()) {
+	if p.gate.Down() {
 		p.note(slog.LevelInfo, "the database answers again")
-		for _, g := range p.groups {
-			g.unanswered = backoff{}
-		}
+		p.step(ledger.Reachable{})
 	}
-	p.outage = primary.Outage{}
-	if p.evictMisled(); !p.paused {
+	tell()
+	if p.evictMisled(); !p.gate.Paused() {
 		p.stillSince.Store(0)
 	}
 }

@@ -3,89 +3,71 @@
 // Acquire leases a backend, and Release or Discard ends the lease. Stamp, Verify and
 // Profile answer what a login needs to know, and Join tells the pool that a
 // login has a client.
+//
+// The pool has the lock, the dials and the timers. Others decide: ledger who gets a backend, gate whether any work
+// may begin, login which clients may stay, and share how large the budget is.
 package pool
 
 import (
 	"context"
-	"crypto/rand"
 	"log/slog"
-	"net/netip"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/pgcarpool/pgcarpool/internal/recent"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/gate"
+	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
 )
 
 // Pool is a node's backends. It is safe for concurrent use.
-//
-// Every backend occupies a slot from before it is dialled until its server
-// process has ended, and no slot is added beyond the budget's size.
-// A request needs two things: the budget must admit it, and it must get a slot
-// of its login, by taking an idle one, by giving an idle one of another kind its own,
-// by opening a new one, or by evicting another login's idle one. Requests that lack either wait in one
-// queue for each login and use, and dispatch serves the queue with the fewest leases that can go
-// on. One queue for all would let a login that cannot open backends, after its
-// password has changed, stop everyone behind it.
 type Pool struct {
 	upstream   *primary.Upstream
 	log        *slog.Logger
 	metrics    metrics
 	monitor    *primary.Monitor
-	reloads    login.Reloads
-	stamps     login.Stamps
-	profiles   *login.Profiles
-	dateStyles *login.DateStyles
-	searches   recent.Cache[struct{}, map[string]node]
+	node       *share.Node
+	reloads    logins.Reloads
+	stamps     logins.Stamps
+	profiles   *logins.Profiles
+	dateStyles *logins.DateStyles
 	loginCache time.Duration
 	stillSince atomic.Uint64 // see Tell
-	instance   string        // tells this process from all other nodes
-	siblings   []string
+	orphans    atomic.Pointer[gate.Orphans]
+
+	spareRequests sync.Pool // saves a busy node two allocations for each transaction
+
+	enlisted    chan struct{} // see enlist
+	senderTrial chan struct{} // held during TryReplication
 
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	mu sync.Mutex // guards the rest, and all groups, queues, slots and requests
-	ledger
-	deferred   []func() // what unlock runs
-	answered   *request // whom unlock wakes
-	self       Self     // nil until Introduce
-	listen     netip.AddrPort
-	kin        func(context.Context, Plea) bool // see SetKin
-	herald     func(context.Context, Accepted)
-	judge      Judge
-	claim      claim
-	configured int          // the max-backends of all the node's processes together
-	senders    int          // replication connections, which have no slots
-	entered    []process    // those of them that a pause waits for
-	pinning    []*pinWaiter // oldest first
+	mu       sync.Mutex // guards the rest; unlock releases it
+	gate     gate.Gate
+	ledger   *ledger.Ledger
+	accounts *logins.Accounts
+	deferred []func()          // what unlock runs
+	answered []*ledger.Request // whom unlock wakes
 
-	generation          uint64          // slots of older ones have been closed
-	calm                context.Context // ends with that generation, and when an outage begins
+	pauseTimeout time.Duration
+	kin          func(context.Context, Plea) bool // see SetKin
+	herald       func(context.Context, Accepted)
+	entered      []process                // replication connections that a pause waits for
+	senderLogins int                      // see enterLogin
+	replacing    map[*logins.Account]bool // see replacePinned
+
+	calm                context.Context // ends with the primary's generation, and when an outage begins
 	endCalm             context.CancelFunc
-	starved             span          // for which statements have waited and none has got a backend
-	resumed             chan struct{} // closed when the latest pause ends
-	pausedAt            time.Time     // when it began
-	pausedOn            string        // see PausedOn
-	pausedSince         time.Time     // see PausedSince
-	passedSinceFence    bool          // see notePassed
-	triggerAsked        time.Time     // see OwnLoginWrites
-	redirected          bool          // upstream has changed in a pause, and no host has answered since
-	glanced, glanceDebt time.Time     // see glanceAfterWork
-
-	orphans  *orphans      // nil if there are none
-	enlisted chan struct{} // see enlist
-	draining bool          // no pause will end
-	closed   bool
-
-	senderLogins int           // see enterLogin
-	senderTrial  chan struct{} // held during TryReplication
+	triggerAsked        time.Time // see OwnLoginWrites
+	glanced, glanceDebt time.Time // see glanceAfterWork
 }
 
 // New starts a pool. It does not wait for the primary; see Ready.
@@ -94,19 +76,21 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 		return nil, err
 	}
 	p := &Pool{
-		upstream: upstream, log: log, loginCache: config.LoginCache, configured: config.MaxBackends,
-		instance: rand.Text()[:instanceLen], claim: claim{leastAutomatic, leastAutomatic}, orphans: &orphans{since: time.Now(), life: config.OrphanWait},
+		upstream: upstream, log: log, loginCache: config.LoginCache, replacing: map[*logins.Account]bool{},
 		senderTrial: make(chan struct{}, 1), enlisted: make(chan struct{}, 1),
 	}
-	p.ledger = ledger{config: config, groups: map[groupKey]*group{}, triggers: p.dialWrites}
+	p.spareRequests.New = func() any { return &ledger.Request{Done: make(chan struct{}, 1)} }
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	p.calm, p.endCalm = context.WithCancel(p.ctx)
+	p.orphans.Store(gate.SuspectOrphans(config.OrphanWait)) // the node may have been restarted
+	p.node = share.NewNode(config.Limits(), p.queryOwnPrepared, log)
+	p.ledger = ledger.New(&p.gate, p.dialWrites, rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	p.accounts = logins.NewAccounts(p.ledger, logins.Effects{Step: p.step, Later: p.later, Vet: p.vetSoon}, log)
 	p.monitor = primary.NewMonitor(upstream, monitored{p}, log)
 	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.queryStamp, &p.reloads, log
-	p.profiles = login.NewProfiles(config.LoginCache, &p.reloads, p.lookUpAs)
-	p.dateStyles = login.NewDateStyles(&p.reloads, p.readDateStyle)
-	p.searches.MaxAge, p.searches.Capacity, p.searches.Load = time.Minute, 1, p.search
-	p.resize()
+	p.profiles = logins.NewProfiles(config.LoginCache, &p.reloads, p.lookUpAs)
+	p.dateStyles = logins.NewDateStyles(&p.reloads, p.readDateStyle)
+	p.configure(config)
 	p.register(reg)
 	p.workers.Go(p.sweepLoop)
 	p.workers.Go(func() { p.monitor.Run(p.ctx) })
@@ -116,29 +100,41 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 
 // unlock releases p.mu, and then does what might have blocked under it.
 func (p *Pool) unlock() {
-	deferred, answered := p.deferred, p.answered
-	p.deferred, p.answered = nil, nil
+	if len(p.deferred)+len(p.answered) == 0 {
+		p.mu.Unlock()
+		return
+	}
+	var room [4]*ledger.Request
+	deferred, answered := p.deferred, append(room[:0], p.answered...)
+	p.deferred, p.answered = nil, p.answered[:0]
 	p.mu.Unlock()
-	for answered != nil {
-		r := answered
-		answered, r.behind = r.behind, nil
-		r.done <- struct{}{}
+	for _, r := range answered {
+		r.Done <- struct{}{}
 	}
 	for _, do := range deferred {
 		do()
 	}
 }
 
+// locked returns what read does under p.mu.
+func locked[T any](p *Pool, read func() T) T {
+	p.mu.Lock()
+	defer p.unlock()
+	return read()
+}
+
+func (p *Pool) later(do func()) { p.deferred = append(p.deferred, do) }
+
 // note logs a line once p.mu has been released.
 func (p *Pool) note(level slog.Level, message string, args ...any) {
-	p.deferred = append(p.deferred, func() { p.log.Log(context.Background(), level, message, args...) })
+	p.later(func() { p.log.Log(context.Background(), level, message, args...) })
 }
 
 // Close fails all waiting requests and closes all backends, leased ones too.
 func (p *Pool) Close() {
 	p.mu.Lock()
-	p.closed = true
-	p.refuseQueued(func(*queue) error { return errClosed })
+	p.gate.Close()
+	p.step(ledger.GateShut{})
 	p.closeSlots(anySlot)
 	p.unlock()
 	p.stop()
@@ -147,38 +143,39 @@ func (p *Pool) Close() {
 
 // Reload applies valid settings. Backends beyond a lower limit are closed as their leases end.
 func (p *Pool) Reload(config Config) {
+	p.node.Reload(config.Limits())
+	p.configure(config)
+	p.monitor.Hurry()
+}
+
+func (p *Pool) configure(config Config) {
 	p.mu.Lock()
 	defer p.unlock()
-	p.configured, config.MaxBackends = config.MaxBackends, p.config.MaxBackends
-	p.config = config
-	p.applyLimit()
-	p.askForCensus()
+	p.pauseTimeout = config.PauseTimeout
+	p.step(ledger.Configure{
+		Busy: config.BusyBackends, Wait: config.Wait, LookupWait: 2 * p.connectTimeout(), IdleTimeout: config.IdleTimeout,
+	})
+	p.resize()
 }
 
-// ceiling returns the budget's size while the server has room.
-func (p *Pool) ceiling() int {
-	if limit := p.config.MaxBackends; limit > 0 {
-		return max(limit-min(p.senders, max(limit, p.configured)/4), min(limit, leastAutomatic))
-	}
-	return p.claim.granted
-}
-
-// resize applies a new ceiling.
-func (p *Pool) resize() {
-	if p.full.refusal == nil || p.ceiling() < p.budget.size {
-		p.budget.size = p.ceiling()
-	}
-	p.crowd.least = float64(p.config.BusyBackends)
-	p.budget.overdraws = p.config.MaxBackends == 0 && p.full.refusal == nil
-	p.dispatch()
-}
+func (p *Pool) connectTimeout() time.Duration { return p.upstream.Config().ConnectTimeout }
 
 // Limit returns how many leases of a class one login can hold at once. It changes with the budget.
-func (p *Pool) Limit(class Class) int {
-	p.mu.Lock()
-	defer p.unlock()
-	return p.budget.limit(class)
+func (p *Pool) Limit(class Class) int { return locked(p, func() int { return p.ledger.Limit(class) }) }
+
+// Patience returns how long a request of a class may wait.
+func (p *Pool) Patience(class Class) time.Duration {
+	return locked(p, func() time.Duration { return p.ledger.Patience(class) })
 }
+
+// Needed reports whether a client that could give up its backend should: another waits, or the pool is paused or too large.
+func (p *Pool) Needed() bool { return locked(p, p.ledger.Needed) }
+
+// NoteStrain says that the server has more work than it can do just now.
+func (p *Pool) NoteStrain() { p.tell(ledger.Overloaded{}) }
+
+// NoteDelay takes the time for which a request now waits for one of the server's processors.
+func (p *Pool) NoteDelay(length time.Duration) { p.tell(ledger.Delayed(length)) }
 
 // Generation rises when the primary restarts or changes. Backends of older generations are closed.
 func (p *Pool) Generation() uint64 { return p.upstream.Generation() }

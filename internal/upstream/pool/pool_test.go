@@ -145,8 +145,8 @@ func TestPinsAreCappedAndStarveNobody(t *testing.T) {
 	var pins []*pool.Lease
 	for {
 		lease := acquire(t, p, pool.Session, login, none)
-		if err := lease.Pin(); err != nil {
-			if code(err) != "53300" || len(pins) == 0 {
+		if err := pinNow(lease); err != nil {
+			if !errors.Is(err, context.Canceled) || len(pins) == 0 {
 				t.Fatalf("pin %d: %v", len(pins), err)
 			}
 			lease.Release()
@@ -296,11 +296,18 @@ func TestLongTransactionHoldsUpNoOtherOfItsLogin(t *testing.T) {
 	harness.Must(t, <-served)
 }
 
+// pinNow does not wait for room.
+func pinNow(lease *pool.Lease) error {
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	return lease.PinWait(ended)
+}
+
 // fillPins returns the leases that hold all of a pool's pins.
 func fillPins(t *testing.T, p *pool.Pool, login backend.Login) (pins []*pool.Lease) {
 	for {
 		lease := acquire(t, p, pool.Session, login, none)
-		if lease.Pin() != nil {
+		if pinNow(lease) != nil {
 			lease.Release()
 			return pins
 		}
@@ -383,7 +390,7 @@ func TestNamesakesAreCounted(t *testing.T) {
 	}
 	for i, want := range []int{1, 1, 0} {
 		harness.Eventually(t, fmt.Sprint(want, " namesakes"), func() bool {
-			n, err := nodes[i].Namesakes(t.Context(), 201+i/2, nil)
+			n, err := nodes[i].Node().Namesakes(t.Context(), 201+i/2, nil)
 			return err == nil && n == want
 		})
 	}

@@ -3,17 +3,16 @@ package pool
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 var (
 	errUnlisted = errors.New("upstream no longer lists the primary's host")
 	errDeposed  = errors.New("the node's newest process has left the server that this one was using")
-	errBarred   = wire.Fatalf("57P01", "terminating connection because the proxy has been upgraded, and now finds its database elsewhere")
 )
 
 // VetHosts returns an error if a change of upstream would take a working primary from running statements.
@@ -30,9 +29,9 @@ func (p *Pool) ChangeHosts(change primary.Change) {
 	defer p.unlock()
 	drops := change.DropsPrimary()
 	if change.Apply(); drops {
-		p.redirected = p.paused
+		p.gate.Redirect()
 		p.noteFence(errUnlisted)
-		p.extendOutage(errUnlisted, time.Now())
+		p.extendOutage(errUnlisted)
 	}
 }
 
@@ -46,8 +45,8 @@ func (p *Pool) Follow(a primary.Appointment) (deposed bool) {
 	p.noteFence(errDeposed)
 	p.closeSlots(anySlot)
 	p.closeEntered(func(process) bool { return true })
-	p.extendOutage(errDeposed, time.Now())
-	p.outage.Hasten()
+	p.extendOutage(errDeposed)
+	p.gate.Hasten()
 	p.monitor.Hurry()
 	return true
 }
@@ -56,39 +55,19 @@ func (p *Pool) Follow(a primary.Appointment) (deposed bool) {
 func (p *Pool) Bar(match func(database string) bool) {
 	p.mu.Lock()
 	defer p.unlock()
-	p.bars = append(p.bars, match)
-	p.sweepBarred()
-	p.closeSlots(func(s *slot) bool {
-		return s.kind.ServesClients() && match(s.group.key.database) && s.state != lingering
+	p.gate.Bar(match)
+	p.step(ledger.GateShut{})
+	p.evictBarred()
+	p.closeSlots(func(s *ledger.Slot) bool {
+		return s.Kind().ServesClients() && match(s.Key().Database) && s.State() != ledger.Lingering
 	})
 	p.closeEntered(func(one process) bool { return match(one.login.Database) })
 }
 
-func (l *ledger) barred(database string) bool {
-	return slices.ContainsFunc(l.bars, func(match func(string) bool) bool { return match(database) })
-}
-
-func (p *Pool) sweepBarred() {
-	if len(p.bars) == 0 {
-		return
-	}
-	p.refuseQueued(func(q *queue) error {
-		if q.kind.ServesClients() && p.barred(q.group.key.database) {
-			return errBarred
-		}
-		return nil
-	})
-	for _, g := range p.groups {
-		if p.barred(g.key.database) {
-			p.evict(g, func(*member) bool { return true })
-		}
-	}
-}
-
-func (p *Pool) closeEntered(match func(process) bool) {
-	for _, one := range p.entered {
-		if match(one) {
-			one.conn.Close()
+func (p *Pool) evictBarred() {
+	for a := range p.accounts.All() {
+		if p.gate.Barred(a.Group().Key().Database) {
+			a.Evict(func(*login.Member) bool { return true }, time.Now())
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/gate"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
@@ -73,7 +75,7 @@ func (p *Pool) openSender(ctx context.Context, login backend.Login, kind backend
 		}
 		if _, refused := errors.AsType[*backend.Refusal](err); err != nil && (!refused || conn != nil) {
 			p.log.Warn("cannot open a replication connection", "error", err)
-			err = unavailable()
+			err = gate.Unavailable()
 		}
 	}
 	if err != nil {
@@ -125,32 +127,28 @@ func (p *Pool) closeWhenLeft(ctx context.Context, conn *backend.Conn, database s
 func (p *Pool) serves(database string) bool {
 	p.mu.Lock()
 	defer p.unlock()
-	return (!p.outage.Fenced || !p.upstream.Config().Standby) && !p.barred(database)
+	return (!p.gate.Fenced() || !p.upstream.Config().Standby) && !p.gate.Barred(database)
 }
 
 func (p *Pool) countSenders(change int) {
 	p.mu.Lock()
 	defer p.unlock()
-	p.senders += change
+	p.node.CountSenders(change)
 	p.resize()
 }
 
 // holdPlace takes a place out of a given max-backends, and waits until a backend has made way.
-// The server has places of its own for WAL senders, so a budget that is sized from it is not touched.
 func (p *Pool) holdPlace(ctx context.Context) error {
 	p.countSenders(1)
-	for began := time.Now(); ctx.Err() == nil; time.Sleep(sweepInterval) {
-		p.mu.Lock()
-		limit, senders, slots, patience := p.config.MaxBackends, p.senders, len(p.slots), p.patience(Lookup)
-		allowed := senders <= max(limit, p.configured)/4
-		p.unlock()
-		if limit == 0 || allowed && senders+slots <= limit {
+	for began := time.Now(); ctx.Err() == nil; time.Sleep(ledger.TickInterval) {
+		fit, ever := p.node.SendersFit(locked(p, func() int { return len(p.ledger.Slots()) }))
+		if fit {
 			return nil
-		} else if !allowed || time.Since(began) > patience {
+		} else if !ever || time.Since(began) > p.Patience(Lookup) {
 			break
 		}
 	}
-	e := wire.Errorf(codeTooMany, "the proxy has no room for another replication connection")
+	e := wire.Errorf(ledger.CodeTooMany, "the proxy has no room for another replication connection")
 	e.Hint = "They count towards max-backends, and may take a quarter of it. Raise it, or connect to the database directly."
 	return e
 }

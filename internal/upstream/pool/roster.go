@@ -22,9 +22,9 @@ func (p *Pool) keepRoster() {
 		}
 		p.mu.Lock()
 		defer p.unlock()
-		for _, s := range p.slots {
-			if s.conn != nil && s.kind != backend.Own {
-				keys = append(keys, s.conn.Key())
+		for _, s := range p.ledger.Slots() {
+			if s.Conn() != nil && s.Kind() != backend.Own {
+				keys = append(keys, s.Conn().Key())
 			}
 		}
 		return keys

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 )
 
 // Snapshot is the pool's state at one moment.
@@ -42,54 +44,60 @@ type BackendInfo struct {
 func (p *Pool) Snapshot() Snapshot {
 	p.mu.Lock()
 	defer p.unlock()
-	snap := Snapshot{Max: max(p.ceiling(), p.budget.places()), Budget: p.budget.places(), Paused: p.paused, Primary: p.upstream.Primary()}
-	byLogin := map[groupKey]LoginInfo{}
-	for key, g := range p.groups {
-		key.own = false // the proxy's own backends count with those of its role's clients
-		if info := g.addTo(byLogin[key]); len(g.slots) > 0 || info.Clients > 0 || info.Waiting > 0 {
+	l := p.ledger
+	snap := Snapshot{Max: max(l.Limits().Backends, l.Places()), Budget: l.Places(), Paused: p.gate.Paused(), Primary: p.upstream.Primary()}
+	byLogin := map[ledger.Key]LoginInfo{}
+	for g := range l.Groups() {
+		key := g.Key()
+		key.Own = false // the proxy's own backends count with those of its role's clients
+		if info := byLogin[key].plus(g); len(g.Slots()) > 0 || info.Clients > 0 || info.Waiting > 0 {
 			byLogin[key] = info
 		}
 	}
 	snap.Logins = slices.SortedFunc(maps.Values(byLogin), func(a, b LoginInfo) int {
 		return cmp.Or(cmp.Compare(a.Database, b.Database), cmp.Compare(a.User, b.User))
 	})
-	for _, s := range p.slots {
-		info := BackendInfo{Database: s.group.key.database, User: s.group.key.user, Class: s.queue.class, State: s.stateName(), Since: s.since}
-		if s.conn != nil {
-			info.PID = s.conn.PID
+	for _, s := range p.ledger.Slots() {
+		info := BackendInfo{Database: s.Key().Database, User: s.Key().User, Class: s.Class(), State: stateName(s), Since: s.Since()}
+		if s.Conn() != nil {
+			info.PID = s.Conn().PID
 		}
 		snap.Backends = append(snap.Backends, info)
 	}
 	return snap
 }
 
-func (g *group) addTo(info LoginInfo) LoginInfo {
-	info.Database, info.User = g.key.database, g.key.user
-	info.Clients += g.members.Len()
-	info.Idle += len(g.idle)
-	for _, s := range g.slots {
-		switch {
-		case s.pinned:
+func (info LoginInfo) plus(g *ledger.Group) LoginInfo {
+	info.Database, info.User = g.Key().Database, g.Key().User
+	info.Clients += g.Clients().Count()
+	for _, s := range g.Slots() {
+		switch stateName(s) {
+		case "idle":
+			info.Idle++
+		case "pinned":
 			info.Pinned++
-		case s.state == leased || s.state == dialing || s.state == converting:
+		case "busy", "opening":
 			info.Busy++
 		}
 	}
-	for _, q := range g.queues {
-		if q.requests.Len() > 0 {
-			info.Waiting += q.requests.Len()
-			info.LongestWait = max(info.LongestWait, time.Since(q.head().arrived))
-		}
-	}
-	if g.refusal != nil {
-		info.Refusal = g.refusal.Err.Message
+	waiting, longest := g.Waiting(time.Now())
+	info.Waiting, info.LongestWait = info.Waiting+waiting, max(info.LongestWait, longest)
+	if refusal := g.Refusal(); refusal != nil {
+		info.Refusal = refusal.Err.Message
 	}
 	return info
 }
 
-func (s *slot) stateName() string {
-	if s.pinned {
+func stateName(s *ledger.Slot) string {
+	switch {
+	case s.Pinned():
 		return "pinned"
+	case s.Out():
+		return "busy"
+	case s.State() == ledger.Idle:
+		return "idle"
+	case s.State() == ledger.Dialing:
+		return "opening"
 	}
-	return [...]string{dialing: "opening", converting: "opening", lingering: "closing", idle: "idle", leased: "busy", closing: "closing"}[s.state]
+	return "closing"
 }

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/gate"
+)
+
+const (
+	// CodeTooMany is the SQLSTATE of each limit on connections, the server's and the node's.
+	CodeTooMany = "53300"
+
+	// The server's functions that admit a role, and admit it to a database.
+	RoutineOfRole     = "InitializeSessionUserId"
+	RoutineOfDatabase = "CheckMyDatabase"
+)
+
+var errOvertaken = wire.Fatalf("57P03", "the database has been replaced or restored since this login began; connect again")
+
+func loginReplaced(key Key) error {
+	return wire.Fatalf("28000", `the role "%s" or the database "%s" of this session has been dropped or renamed, or the server replaced or restored`, key.User, key.Database)
+}
+
+// Relayed is what a client hears of a refusal. A connection limit may pass, so it ends only the statement.
+func Relayed(r *backend.Refusal) *wire.Error {
+	if r.Err.Code == CodeTooMany {
+		return r.Err.WithSeverity("ERROR")
+	}
+	return r.Err
+}
+
+// ServerFull reports whether a refusal is about max_connections. The limits of
+// a role and of a database share its code, and differ in the reporting function.
+func ServerFull(r *backend.Refusal) bool {
+	return r.Err.Code == CodeTooMany && r.Routine() != RoutineOfRole && r.Routine() != RoutineOfDatabase
+}
+
+// timedOut explains why a request of q has waited in vain.
+func (l *Ledger) timedOut(q *queue) error {
+	switch {
+	case l.held(q.kind), l.holdsDials(q.group):
+		return gate.ErrPaused
+	case l.gate.Down(), q.group.Unanswered():
+		return gate.Unavailable()
+	}
+	e := wire.Errorf(CodeTooMany, "no database connection became free in the proxy within %s", l.Patience(q.class))
+	switch {
+	case q.group.refusal != nil:
+		e.Detail = "The database refuses further connections for this login: " + q.group.refusal.Err.Message
+	case l.budget.size < l.limits.Backends:
+		e.Detail = "The database has reached max_connections."
+	case l.capsOf(q.group, q.kind).reached():
+		e.Hint = "Shorten transactions, or raise --max-database-backends or --max-role-backends."
+	default:
+		e.Hint = "Shorten transactions, or raise --max-backends."
+	}
+	return e
+}

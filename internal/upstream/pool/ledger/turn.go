@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+)
+
+// Where uses take turns, each turn costs the server a login. So a backend stays for longer, the more nodes there are.
+const (
+	turnPerNode = 20 * time.Millisecond
+	longestTurn = 2 * time.Second
+)
+
+func (l *Ledger) leastTurn() time.Duration {
+	return min(time.Duration(l.limits.Nodes-1)*turnPerNode, longestTurn)
+}
+
+// loginsAreSlow reports whether the server has lately had no processor to spare for one.
+func (l *Ledger) loginsAreSlow(now time.Time) bool {
+	return l.strain.stretch > slowLogin && now.Sub(l.strain.at) < longestPause || now.Before(l.strain.overloadedTill)
+}
+
+// hasHadTurn returns the test of whether a backend may make way for other clients. While logins are slow, all wait for the
+// youngest, or a larger budget would cost the server more of them.
+func (l *Ledger) hasHadTurn(now time.Time) func(*Slot) bool {
+	least := l.leastTurn()
+	young := func(s *Slot) bool {
+		return s.kind.ServesClients() && (now.Sub(s.opened) < least || s.LogsIn() && now.Sub(s.dialled) < 2*least)
+	}
+	held := l.loginsAreSlow(now) && slices.ContainsFunc(l.slots, young)
+	return func(s *Slot) bool { return !s.kind.ServesClients() || !held && !young(s) }
+}
+
+// makesDo reports whether q should take no backend from others, since its own may be slow only as logins are.
+func (l *Ledger) makesDo(q *queue, now time.Time) bool {
+	if !q.kind.ServesClients() || !l.loginsAreSlow(now) {
+		return false
+	}
+	least := l.leastTurn()
+	return q.group.Has(func(s *Slot) bool {
+		return s.queue == q && (s.LogsIn() || s.Returns()) && now.Sub(s.since) < least
+	})
+}
+
+// backlogTurn is long enough to repay a login, so that slow statements do not keep the others waiting.
+const backlogTurn = 250 * time.Millisecond
+
+// owed returns a request that s should serve before it makes way, or nil. A turn is for all who were waiting when it began.
+// In the order of arrival each would pay for a login, and a busy node would fall ever further behind. See journal/turns.md.
+func (l *Ledger) owed(s *Slot, now time.Time) *Request {
+	if now.Sub(s.opened) >= backlogTurn {
+		return nil
+	}
+	for _, q := range l.window.queues {
+		r := q.head()
+		if q.group == s.group && r.arrived.Before(s.opened) && l.choose(r) == s && l.admits(q, now) {
+			return r
+		}
+	}
+	return nil
+}

@@ -1,0 +1,29 @@
+package share
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+)
+
+func TestAddressFitsInANodesName(t *testing.T) {
+	for _, c := range []struct {
+		listen, local, seen string
+		peer                bool
+		want                string
+	}{
+		{"10.0.0.7:65535", "10.0.0.8", "192.0.2.1", true, "10.0.0.7:65535"},
+		{"[::]:6432", "10.0.0.8", "192.0.2.1", true, "10.0.0.8:6432"},
+		{"[::]:6432", "2001:db8::7", "2001:db8::7", true, "[2001:db8::7]:6432"},
+		{"[::]:0", "10.0.0.8", "10.0.0.8", true, "invalid AddrPort"},
+		{"10.0.0.7:6432", "10.0.0.7", "10.0.0.7", false, "invalid AddrPort"},
+	} {
+		instance := strings.Repeat("A", instanceLen) + "@" + spellAddress(netip.MustParseAddrPort(c.listen), netip.MustParseAddr(c.local))
+		name := fmt.Sprintf(nodeFormat+maxFormat, 255, instance, 9999, 0, MostAutomatic)
+		read, err := readCensus([][]string{{fmt.Sprintf(`{"Nodes": [{"Name": %q, "From": %q, "Peer": %v}]}`, name, c.seen, c.peer)}})
+		if got := read.others("B")[instance].address.String(); err != nil || got != c.want || len(name) > 63 {
+			t.Errorf("%v: %q gives %s, and error %v", c, name, got, err)
+		}
+	}
+}
