@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 )
@@ -28,6 +29,7 @@ type Defaults struct {
 type values struct {
 	settable  settings.Set // all that a later backend is given, if their defaults change
 	protected settings.Set // those of them, and of extensions' settings, that not every user may set
+	readAt    time.Time    // they have the effect of each reload that the node had noted by then
 }
 
 // valuesSQL returns the rows for readValues. It costs a millisecond, so only Internal backends run it. Two settings decide
@@ -37,7 +39,7 @@ LATERAL (SELECT context = 'user' OR name IN ('session_replication_role', 'lo_com
   OR context = 'superuser' AND pg_catalog.has_parameter_privilege(name, 'SET')) s (settable)
 WHERE settable OR name LIKE '%.%' ORDER BY pg_catalog.lower(name) COLLATE "C"`
 
-func readValues(rows [][]string) *values {
+func readValues(rows [][]string, at time.Time) *values {
 	var settable, protected strings.Builder
 	for _, row := range rows {
 		pair := settings.FoldName(row[0]) + "\x00" + row[1] + "\x00"
@@ -48,7 +50,7 @@ func readValues(rows [][]string) *values {
 			protected.WriteString(pair)
 		}
 	}
-	return &values{settings.FromPairs(settable.String()), settings.FromPairs(protected.String())}
+	return &values{settings.FromPairs(settable.String()), settings.FromPairs(protected.String()), at}
 }
 
 // Same reports whether backends with d and with other start alike.
@@ -147,9 +149,14 @@ func (d *Defaults) Settle(earlier *Defaults) (settled bool) {
 
 // Learn keeps the values in effect on c, which has started with d. They change when the server reloads.
 func (d *Defaults) Learn(c *Conn) {
-	if v := c.Defaults.values.Load(); v != nil {
-		d.values.Store(v)
+	v := c.Defaults.values.Load()
+	if v == nil {
+		return
 	}
+	if d.set != c.Defaults.set { // some are only the old ones, given back
+		v = &values{v.settable, v.protected, cmp.Or(d.values.Load(), &values{}).readAt}
+	}
+	d.values.Store(v)
 }
 
 // FencedBy reports whether a login that started with d has since been made read-only. An operator does that, and ends

@@ -28,6 +28,8 @@ import (
 
 // Pool is a node's backends. It is safe for concurrent use.
 type Pool struct {
+	Configuration *logins.Configuration
+
 	upstream   *primary.Upstream
 	log        *slog.Logger
 	metrics    metrics
@@ -89,6 +91,7 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	p.monitor = primary.NewMonitor(upstream, monitored{p}, log)
 	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.queryStamp, &p.reloads, log
 	p.profiles = logins.NewProfiles(config.LoginCache, &p.reloads, p.lookUpAs)
+	p.Configuration = logins.NewConfiguration(&p.reloads, func(exchange func(context.Context, *backend.Conn) error) error { return p.WithOwn(p.ctx, exchange) })
 	p.dateStyles = logins.NewDateStyles(&p.reloads, p.readDateStyle)
 	p.configure(config)
 	p.register(reg)

@@ -1,8 +1,7 @@
 """A client connects, ALTER ROLE gives its role a time zone, and a reload changes the server's. Directly that client gets the server's new zone.
-Through a node it keeps the one from its login once the backends from before the ALTER have gone, and stores another time.
+Once the backends from before the ALTER have gone, a node cannot give it that. It must end the client, and store no other time.
 
 Control: the role gets no time zone.
-Shows by chance.
 """
 
 from rig import CONTROL, main, same, until
@@ -20,7 +19,9 @@ def case(site):
     assert until(lambda: proxied.query("SHOW TimeZone").ok)
     server.sql("ALTER SYSTEM SET TimeZone = 'Asia/Tokyo'", "SELECT pg_reload_conf()")
     assert until(lambda: direct.must("SHOW TimeZone") == [("Asia/Tokyo",)])
-    until(lambda: proxied.must("SHOW TimeZone") == [("Asia/Tokyo",)], 60 if CONTROL else 3)
+    shown = until(lambda: (reply := proxied.query("SHOW TimeZone")).rows != [("UTC",)] and reply, 60)
+    if not CONTROL and shown and shown.code == "57P01":
+        return
     same(direct.must(INSERT), proxied.must(INSERT), "the stored time")
 
 
