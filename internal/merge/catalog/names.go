@@ -66,12 +66,20 @@ type Names struct {
 	Types     map[uint32]*Type // with the types under and inside those asked for, and those that their checks cast to
 	Functions []Function
 	Sequences map[string]Sequence
+	// Conversions are the implicit casts that are not built in, and could fail.
+	Conversions []Conversion
 
 	// From Prove:
 	Sources map[sqltext.Name]*Source `json:"-"` // the Ask's
 	Reached map[uint32]*Table        `json:"-"` // the tables that are looked up, or that the functions write
 	Drawn   map[uint32]Sequence      // among them, those that the functions draw from
 	Counts  bool                     // CountsSQL holds, and the role may ask
+}
+
+// Conversion is a cast from one type to any of a category.
+type Conversion struct {
+	From uint32
+	To   string // a Type.Category
 }
 
 // Type is a data type.

@@ -85,6 +85,13 @@ SELECT pg_catalog.json_build_object(
         AND coalesce(proargdefaults::text !~ '[{](?!CONST )', true))
     -- OFFSET keeps the planner from hashing every function there is.
     FROM calls, LATERAL (SELECT * FROM pg_catalog.pg_proc WHERE oid = calls.oid OFFSET 0) p),
+  'conversions', ARRAY(
+    SELECT pg_catalog.json_build_object('from', castsource::int8, 'to', typcategory) FROM pg_catalog.pg_cast c, pg_catalog.pg_type t
+    WHERE c.oid >= 16384 AND castcontext = 'i' AND castmethod <> 'b' AND t.oid = casttarget AND (typcategory <> 'S' OR typtype = 'd')
+      AND (castsource < 16384 OR castsource IN (SELECT oid FROM types))
+      AND (casttarget < 16384 OR casttarget IN (SELECT oid FROM types) OR EXISTS (
+        SELECT FROM calls WHERE asked <> '' AND casttarget = ANY ((SELECT proargtypes FROM pg_catalog.pg_proc WHERE oid = calls.oid)::oid[])))
+    ORDER BY c.oid),
   'sequences', (
     SELECT pg_catalog.json_object_agg(name, {{sequence}})
     FROM ask, pg_catalog.unnest(sequences) name, pg_catalog.pg_sequence WHERE seqrelid = (SELECT {{relation of name}})))

@@ -158,7 +158,7 @@ WITH RECURSIVE named AS (
       indpred IS NULL AS whole, indexprs::text AS tree,
       ARRAY(
         SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = indrelid AND attnum > 0 AND NOT attisdropped
-          AND (attnum = ANY ((indkey::int2[])[:indnkeyatts - 1]) OR indexprs::text ~ (':varattno (0|' || attnum || ') '))
+          AND (attnum = ANY ((indkey::int2[])[:indnkeyatts - 1]) OR indexprs::text ~ pg_catalog.concat(':varattno (0|', attnum, ') '))
         ORDER BY pg_catalog.array_position(indkey::int2[], attnum), attnum) AS columns
     FROM indexes WHERE indisunique OR indisexclusion) k
   GROUP BY name, exact, whole, indisexclusion, indnullsnotdistinct, tree IS NULL, columns

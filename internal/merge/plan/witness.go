@@ -40,6 +40,9 @@ func (b *builder) addConversions(e sqltext.Expr, part sqltext.Constant, sql stri
 		return // the whole has no neighbours
 	}
 	own, around := b.typesIn(part.Expr), b.typesIn(e)
+	if slices.ContainsFunc(b.Names.Conversions, func(c catalog.Conversion) bool { return b.mayConvert(c, part.Expr, e) }) {
+		b.note(refuse("Write the cast out, or send the value with the type that is wanted.", "an implicit cast of the database's own may be applied to a value that a row may not need"))
+	}
 	if len(e.Funcs) > 0 || slices.Contains(e.Operators, "^") || slices.Contains(around, pgtype.IntervalOID) || slices.Contains(around, moneyOID) {
 		around = append(around, pgtype.Float8OID, timestamptzOID) // which many functions take or give
 	}
@@ -51,6 +54,23 @@ func (b *builder) addConversions(e sqltext.Expr, part sqltext.Constant, sql stri
 				sql, cast.from, cast.toName))
 		}
 	}
+}
+
+// mayConvert reports whether the server may apply a cast to a part of e. Only it knows what a call takes or gives.
+func (b *builder) mayConvert(c catalog.Conversion, part, e sqltext.Expr) bool {
+	computes := func(e sqltext.Expr) bool {
+		return len(e.Funcs) > 0 || slices.ContainsFunc(e.Operators, func(name string) bool { return !slices.Contains(comparisons, name) })
+	}
+	isFrom := func(oid uint32) bool { return oid == c.From || b.innermost(b.Names.Types[oid]).OID == c.From }
+	isTo := func(oid uint32) bool {
+		return b.Names.Types[oid].Category == c.To || b.innermost(b.Names.Types[oid]).Category == c.To
+	}
+	own := b.typesIn(part)
+	if part.Plain != nil && len(part.Plain.Casts) > 0 { // it has the last of its types
+		own = own[len(own)-1:]
+	}
+	unseen := computes(e) || e.LooksUp() || len(e.Sourced) > 0
+	return (computes(part) && c.From < catalog.FirstUserOID || slices.ContainsFunc(own, isFrom)) && (unseen || slices.ContainsFunc(b.typesIn(e), isTo))
 }
 
 const moneyOID = 790
