@@ -54,29 +54,35 @@ func query(described, more string) string {
 		", LATERAL (SELECT coalesce(sum(hashtextextended(concat(kind, stamp) COLLATE \"C\", 0) >> 24), 0)"+more+" FROM ("+description.ReplaceAllString(parts, described)+") parts (kind, stamp, about)) d ORDER BY k.n", "")
 }
 
-// objectsSQL has the OID and the name of each table, view and function from the OID $1 up.
-const objectsSQL = `SELECT oid, encode(convert_to(name, 'UTF8'), 'hex') FROM (
-  SELECT oid, relnamespace, concat('relation ', oid::regclass) FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'f') AND NOT relispartition
+// objectsSQL has the OID, the name and the extension of each table, view and function from the OID $1 up.
+const objectsSQL = `SELECT oid, encode(convert_to(name, 'UTF8'), 'hex'), coalesce((SELECT encode(convert_to(extname, 'UTF8'), 'hex') FROM pg_depend, pg_extension e
+  WHERE objid = o.oid AND classid = o.catalog AND deptype = 'e' AND e.oid = refobjid LIMIT 1), '') FROM (
+  SELECT oid, tableoid, relnamespace, concat('relation ', oid::regclass) FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'f') AND NOT relispartition
   UNION ALL
-  SELECT oid, pronamespace, concat('function ', pronamespace::regnamespace, '.', proname) FROM pg_proc
-  WHERE prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)) o (oid, schema, name)
+  SELECT oid, tableoid, pronamespace, concat('function ', pronamespace::regnamespace, '.', proname) FROM pg_proc
+  WHERE NOT array_append(proargtypes::regtype[], prorettype::regtype)
+    && '{trigger,event_trigger,internal,cstring,language_handler,fdw_handler,index_am_handler,table_am_handler,tsm_handler}'::regtype[]) o (oid, catalog, schema, name)
 WHERE oid >= $1::oid AND NOT pg_is_other_temp_schema(schema)
-  AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = o.oid AND classid IN ('pg_class'::regclass, 'pg_proc'::regclass) AND deptype = 'e' OFFSET 0)
 ORDER BY name, oid`
 
 // Object is a relation or function.
 type Object struct {
-	OID  uint32
-	Name string // such as "function public.run"
+	OID       uint32
+	Name      string // such as "function public.run"
+	Extension string // of which it is a member, if any
 }
 
-// Objects lists the database's own relations and functions. Partitions, trigger functions and extensions' members are left out.
+// Objects lists the database's relations and functions. Partitions, and functions that only the server calls, are left out.
 func Objects(ask Ask) (objects []Object, err error) {
 	rows, err := ask(objectsSQL, strconv.Itoa(FirstUserOID))
 	for _, row := range rows {
+		if len(row) != 3 {
+			return nil, errShape
+		}
 		oid, _ := strconv.ParseUint(row[0], 10, 32)
-		name, _ := hex.DecodeString(row[len(row)-1])
-		objects = append(objects, Object{uint32(oid), string(name)})
+		name, _ := hex.DecodeString(row[1])
+		extension, _ := hex.DecodeString(row[2])
+		objects = append(objects, Object{uint32(oid), string(name), string(extension)})
 	}
 	return objects, err
 }

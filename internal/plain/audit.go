@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
@@ -13,6 +14,7 @@ type Unproved struct {
 }
 
 // Audit lists what makes an Owner of a client that reads or writes some relation, or calls some function with arguments that are not seen.
+// All members of an extension have one cause.
 func (p *Prover) Audit(ask catalog.Ask) (found []Unproved, err error) {
 	objects, err := catalog.Objects(ask)
 	if err != nil {
@@ -34,13 +36,14 @@ func (p *Prover) Audit(ask catalog.Ask) (found []Unproved, err error) {
 			if v.Level != Owner {
 				continue
 			}
-			if v.Cause.Object == "" {
-				v.Cause.Object = some[i].Name
+			cause := Cause{cmp.Or(v.Cause.Object, some[i].Name), v.Cause.Why}
+			if extension := some[i].Extension; extension != "" {
+				cause = Cause{"extension " + extension, "has code that cannot be proved"}
 			}
-			if _, known := at[v.Cause]; !known {
-				at[v.Cause], found = len(found), append(found, Unproved{Cause: v.Cause})
+			if _, known := at[cause]; !known {
+				at[cause], found = len(found), append(found, Unproved{Cause: cause})
 			}
-			include(&found[at[v.Cause]].Through, some[i].Name)
+			include(&found[at[cause]].Through, some[i].Name)
 		}
 	}
 	return found, nil
