@@ -59,7 +59,11 @@ CREATE TABLE indexed (a text);
 CREATE INDEX ON indexed (is_mail(a));
 ? plain -KeepsTypes | SELECT is_mail('a'), 'a'::word, is_recent(now())
 ? plain KeepsTypes -KeepsPath -KeepsStyle | SELECT 'a'::mail, 1::seats
-? plain KeepsTypes | TABLE indexed
+? plain KeepsTypes -KeepsStyle | TABLE indexed
+CREATE FUNCTION is_new(timestamptz) RETURNS bool IMMUTABLE LANGUAGE sql AS $$SELECT $1 > '2020-01-01'$$;
+CREATE TABLE visits (who text, at timestamptz);
+CREATE UNIQUE INDEX ON visits (who) WHERE is_new(at);
+? plain KeepsStyle | INSERT INTO visits VALUES ('a', now())
 ? plain KeepsTypes | SELECT 'a'::folded
 ? plain KeepsStyle | SELECT now()::recent
 CREATE FUNCTION s1.allowed(int) RETURNS bool RETURN false;
