@@ -63,12 +63,18 @@ type pooledLease struct {
 }
 
 func (e *Engine) acquire(ctx context.Context, s scope) (pooledLease, error) {
-	r := pool.Request{Class: pool.Flush, Login: s.login, Settings: s.settings}
+	r := pool.Request{Class: pool.Flush}
 	if level, set := s.settings.Get("synchronous_commit"); strings.EqualFold(level, backend.RemoteApply) {
 		r.Purpose = pool.AwaitReplay
 	} else if set {
 		r.Purpose = pool.OtherLevel
 	}
+	return e.leaseFor(ctx, s, r)
+}
+
+// leaseFor completes a request, and gives its backend the scope's settings.
+func (e *Engine) leaseFor(ctx context.Context, s scope, r pool.Request) (pooledLease, error) {
+	r.Login, r.Settings = s.login, s.settings
 	pooled, err := e.pool.Acquire(ctx, r)
 	if err != nil {
 		return pooledLease{}, err

@@ -75,10 +75,11 @@ type verdict struct {
 type study struct {
 	done chan struct{}
 	// asked is when it began or last asked the server. It is zero while it has no backend, when no row could run alone either.
-	asked    instant
-	wanted   atomic.Int32 // by so many rows
-	locked   bool         // it has given up, since its table is locked. This is set before done is closed.
-	obstacle obstacle     // of its rows, if so
+	asked       instant
+	besideSince instant      // see awaitBeside
+	wanted      atomic.Int32 // by so many rows
+	locked      bool         // it has given up, since its table is locked. This is set before done is closed.
+	obstacle    obstacle     // of its rows, if so
 }
 
 // usable reports whether rows may still go by v. A plan that works stays until its table changes.

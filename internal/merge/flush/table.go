@@ -150,6 +150,9 @@ func searchesPartitions(p *plan.Plan) bool {
 // Verified returns when the latest check that passed began.
 func (t *Table) Verified() time.Duration { return time.Duration(t.verified.Load()) }
 
+// OID is the table's.
+func (t *Table) OID() uint32 { return t.facts.OID }
+
 // Retire says that the table has changed, so that backends may let go of its statements.
 func (t *Table) Retire() { t.retired.Store(true) }
 
@@ -253,8 +256,11 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 		if findings = append(findings, new(f)); len(findings) == 1 {
 			b.sweep = true // a new table is likely an old one's successor
 			p.begin()
-			p.call(&readCommitted)
-			p.set("statement_timeout", []byte("0"))
+			if p.call(&readCommitted); b.patient {
+				p.allowWaits()
+			} else {
+				p.set("statement_timeout", []byte("0"))
+			}
 		}
 		// The stamp comes first, so that a change after it fails the next check.
 		into, s := findings[len(findings)-1], step{role: forCheck, table: t}

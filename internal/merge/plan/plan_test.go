@@ -218,7 +218,7 @@ func TestConflictClauses(t *testing.T) {
 		"columns in another order":         {insert{tail: "ON CONFLICT (seq, flow) DO UPDATE SET note = EXCLUDED.flow"}, true, true},
 		"a constraint":                     {insert{tail: `ON CONFLICT ON CONSTRAINT "natural" DO UPDATE SET note = EXCLUDED.flow`}, true, true},
 		"a coarse time that WHERE ignores": {insert{tail: upsert + "at = now() WHERE events.note <> $1", alter: coarse}, true, true},
-		"a coarse time that WHERE reads":   {insert{tail: upsert + "at = now() WHERE events.at < EXCLUDED.at", alter: coarse}, true, false},
+		"a coarse time that WHERE reads":   {insert{tail: upsert + "at = now() WHERE events.at < EXCLUDED.at", alter: coarse}, true, true},
 		"a key that every row draws":       {insert{tail: "ON CONFLICT (id) DO UPDATE SET note = EXCLUDED.flow"}, false, true},
 	} {
 		p := test.plan(t)

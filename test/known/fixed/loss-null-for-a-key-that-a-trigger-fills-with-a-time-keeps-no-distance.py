@@ -1,5 +1,6 @@
 """A trigger makes a unique label of the device and the time in whole seconds. The client binds NULL for that column, as ORMs do.
 Three rows come 2.3 s apart during a PAUSE, with ON CONFLICT DO NOTHING. Directly all are stored. Through the node two got INSERT 0 0.
+The node cannot set that clock back, so it may refuse a row, which must then be stored once when it is sent again.
 
 Control: the insert leaves the column out.
 """
@@ -29,7 +30,13 @@ def case(site):
         direct.append(server.wire().execute(INSERT.format("direct"), *VALUES).tags)
         node.await_writes(n + 1)
     node.console("RESUME")
-    same(direct, [client.read().tags for client in clients], "counts")
+    replies = [client.read() for client in clients]
+    for n, client in enumerate(clients):
+        if replies[n].code == "40001":
+            time.sleep(1.1)  # the device's own pace
+            replies[n] = client.send(Parse(INSERT.format("proxied")), Bind(*VALUES), Execute(), SYNC).read()
+    same(direct, [reply.tags for reply in replies], "counts")
+    same(*(server.value(f"SELECT count(*) FROM {t}") for t in ("direct", "proxied")), "rows")
 
 
 main(case)

@@ -1,5 +1,6 @@
 """Each table's key has the time in whole seconds, in a form of its own. Three rows for one device come 2.3 s apart during a pause.
 Directly all are stored. Through a node two got INSERT 0 0, wherever the planner did not know the form.
+A row whose time is the running clock's may be refused, and must then be stored once when it is sent again.
 
 Control: there is no pause.
 """
@@ -26,6 +27,11 @@ FORMS = {
     "a_trigger": "(k int, at bigint" + KEY + "; CREATE TRIGGER stamp BEFORE INSERT ON @ FOR EACH ROW EXECUTE FUNCTION stamp()",
     "a_label": "(k int, label text UNIQUE); CREATE TRIGGER label BEFORE INSERT ON @ FOR EACH ROW EXECUTE FUNCTION label()",
 }
+RUNNING = ("a_hash", "a_trigger", "a_label")
+
+
+def insert(name):
+    return Query(f"INSERT INTO {name} VALUES (1{', NULL' if name == 'a_null' else ''}) ON CONFLICT DO NOTHING")
 
 
 def case(site):
@@ -43,11 +49,17 @@ def case(site):
     for n, clients in enumerate(rounds):
         time.sleep(2.3 if n else 0)  # the device's own pace
         for name, client in clients.items():
-            client.send(Query(f"INSERT INTO {name} VALUES (1{', NULL' if name == 'a_null' else ''}) ON CONFLICT DO NOTHING"))
+            client.send(insert(name))
         node.await_writes((n + 1) * len(FORMS))
     if not CONTROL:
         node.console("RESUME")
-    same([], sorted({name for clients in rounds for name, client in clients.items() if client.read().tags != ["INSERT 0 1"]}), "forms that lose rows")
+    replies = [{name: client.read() for name, client in clients.items()} for clients in rounds]
+    for clients, got in zip(rounds, replies):
+        refused = [name for name in RUNNING if got[name].code == "40001"]
+        time.sleep(1.1 if refused else 0)  # the device's own pace
+        got.update({name: clients[name].send(insert(name)).read() for name in refused})
+    same([], sorted({name for got in replies for name, reply in got.items() if reply.tags != ["INSERT 0 1"]}), "forms that lose rows")
+    same([], [name for name in FORMS if server.value(f"SELECT count(*) FROM {name}") != "3"], "forms with another number of rows")
 
 
 main(case)

@@ -1,6 +1,7 @@
 """A BEFORE trigger sets a key's column to date_trunc('second', clock_timestamp()). The insert merges. Four rows for one device come 1.3 s apart
 during a pause. Directly all are stored. Through a node three get INSERT 0 0. Two more merged kinds of key lose rows in the same way:
 a unique index on (device, (at::timestamp(0))), and UNIQUE NULLS NOT DISTINCT (device, channel, at) where channel is NULL.
+The node cannot set that clock back, so it may refuse a row, which must then be stored once when it is sent again.
 
 Who meets it: an uncommon schema, with a pause or stall. It shows on 30c8bcd7 and f9b920d too.
 Control: the column's default does the rounding.
@@ -38,7 +39,12 @@ def readings(server, endpoint):
         time.sleep(1.3)
     if paused:
         endpoint.console("RESUME")
-    answers = [reply.code or reply.tags[0] for reply in replies or [client.read() for client in clients]]
+    replies = replies or [client.read() for client in clients]
+    for n, client in enumerate(clients):
+        if replies[n].code == "40001":
+            time.sleep(1.1)  # the device's own pace
+            replies[n] = client.execute(INSERT, 7)
+    answers = [reply.code or reply.tags[0] for reply in replies]
     stored = int(server.value("SELECT count(*) FROM readings WHERE device = 7"))
     server.sql("DELETE FROM readings")
     return answers, stored

@@ -1,8 +1,7 @@
 """A key has a device, and whole seconds as a number. Each insert has two rows, and all have one for the first device.
-Three inserts come 2.3 s apart during a PAUSE, with ON CONFLICT DO NOTHING. Directly all rows are stored. Through the node some are dropped.
+Three inserts come 2.3 s apart during a PAUSE, with ON CONFLICT DO NOTHING. Directly all rows are stored. Through the node some were dropped.
 
 Control: all inserts are for the same two devices.
-Shows by chance.
 """
 
 import time

@@ -1,8 +1,7 @@
 """A key with NULLS NOT DISTINCT has a device, whole seconds, and a UUID that a trigger gives only to other devices' rows.
-Three inserts come 2.3 s apart during a PAUSE, with ON CONFLICT DO NOTHING. Directly all rows are stored. Through the node some are dropped.
+Three inserts come 2.3 s apart during a PAUSE, with ON CONFLICT DO NOTHING. Directly all rows are stored. Through the node some were dropped.
 
 Control: the trigger assigns nothing.
-Shows by chance.
 """
 
 import time

@@ -1,8 +1,8 @@
 """A trigger puts whole seconds in a key, by way of the variable of an integer FOR loop.
-Three inserts come 2.3 s apart during a PAUSE, with ON CONFLICT DO NOTHING. Directly all rows are stored. Through the node some are dropped.
+Three inserts come 2.3 s apart during a PAUSE, with ON CONFLICT DO NOTHING. Directly all rows are stored. Through the node some were dropped.
+The node cannot set that clock back, so it may refuse a row, which must then be stored once when it is sent again.
 
 Control: it assigns them at once.
-Shows by chance.
 """
 
 import time
@@ -30,7 +30,13 @@ def case(site):
         direct.append(server.wire().execute(INSERT.format("direct"), 1).tags)
         node.await_writes(n + 1)
     node.console("RESUME")
-    same(direct, [client.read().tags for client in clients], "counts")
+    replies = [client.read() for client in clients]
+    for n, client in enumerate(clients):
+        if replies[n].code == "40001":
+            time.sleep(1.1)  # the device's own pace
+            replies[n] = client.send(Parse(INSERT.format("proxied")), Bind(1), Execute(), SYNC).read()
+    same(direct, [reply.tags for reply in replies], "counts")
+    same(*(server.value(f"SELECT count(*) FROM {t}") for t in ("direct", "proxied")), "rows")
 
 
 main(case)

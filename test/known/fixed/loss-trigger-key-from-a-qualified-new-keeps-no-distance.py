@@ -1,8 +1,7 @@
 """A trigger puts the whole seconds of another column in a key. It names that column behind the function's name, as fill.new.made.
-Three inserts come 2.3 s apart during a PAUSE, with ON CONFLICT DO NOTHING. Directly all rows are stored. Through the node some are dropped.
+Three inserts come 2.3 s apart during a PAUSE, with ON CONFLICT DO NOTHING. Directly all rows are stored. Through the node some were dropped.
 
 Control: it writes new.made.
-Shows by chance.
 """
 
 import time

@@ -1,8 +1,7 @@
 """A key has a device, whole seconds, and a block that a default cuts from a sequence's value, so that a thousand rows share it.
-Three inserts come 2.3 s apart during a PAUSE, with ON CONFLICT DO NOTHING. Directly all rows are stored. Through the node some are dropped.
+Three inserts come 2.3 s apart during a PAUSE, with ON CONFLICT DO NOTHING. Directly all rows are stored. Through the node some were dropped.
 
 Control: the block is a constant.
-Shows by chance.
 """
 
 import time

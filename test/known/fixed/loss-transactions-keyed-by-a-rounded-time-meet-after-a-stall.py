@@ -1,5 +1,6 @@
 """Readings are keyed by their device and clock_timestamp() in milliseconds, and are inserted with DO NOTHING, each in a transaction. They are sent
-5 ms apart while the synchronous standby stalls. Directly none is dropped. Through a node most wait for a backend, then start together, and get INSERT 0 0.
+5 ms apart while the synchronous standby stalls. Directly none is dropped. Through a node most wait for a backend, and then started together and got INSERT 0 0.
+The node may refuse one instead, which must then have no effect.
 Who meets it: transactions that insert under such a key, while more clients write than there are backends.
 Control: the standby does not stall, and each reading is answered before the next is sent.
 """
@@ -28,10 +29,13 @@ def dropped(server, endpoint, receiver, device):
     finally:
         os.kill(receiver, signal.SIGCONT)
     replies = replies or [client.read() for client in clients]
-    assert all(reply.ok for reply in replies), replies
+    refused = [value for value, reply in enumerate(replies) if reply.code == "40001" and endpoint is not server]
+    assert sum(reply.ok for reply in replies) + len(refused) == ROWS, replies
     for client in clients:
         client.close()
-    return ROWS - int(server.value(f"SELECT count(*) FROM reading WHERE device = {device}"))
+    stored = {int(value) for value, in server.sql(f"SELECT value FROM reading WHERE device = {device}")}
+    expect(not stored.intersection(refused), "a refused reading is stored")
+    return ROWS - len(stored) - len(refused)
 
 
 def case(site):

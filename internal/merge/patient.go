@@ -1,0 +1,126 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+)
+
+// In its session a blocked row would get the time at which it has got a backend. So one that has its time of arrival waits in a
+// patient flush of its own instead. That has the same share of the backends, place in the server's queue and timeouts.
+
+// cancelInterval is how often such a flush is cancelled until it ends. A cancel that comes between two statements does nothing.
+const cancelInterval = 50 * time.Millisecond
+
+// waitsInFlush reports whether a blocked row should.
+func (r *row) waitsInFlush() bool {
+	return r.outcome == Blocked && r.AtArrival() && !r.anyRow(func(r *row) bool { return r.suspect || r.shape.table.stale.Load() })
+}
+
+// flushPatiently waits for a backend for at most patience. If that has not run out, it reports true and sets c.result.
+func (c *Client) flushPatiently(patience time.Duration) (over bool) {
+	e, r, lane := c.engine, &c.row, c.lane()
+	ctx, interrupt := context.WithCancel(e.ctx)
+	defer interrupt()
+	done := make(chan struct{})
+	e.spawn(func() {
+		defer close(done)
+		limited, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		l, err := e.leaseFor(limited, r.scope.Value(), pool.Request{Class: pool.Waiter, Flushes: true, Table: lane})
+		refusal, refused := errors.AsType[*wire.Error](err)
+		switch over = err == nil || refused; {
+		case err == nil:
+			c.runPatiently(ctx, l, lane)
+		case isFatal(err): // its session says so
+			r.outcome = Replay
+		case refused:
+			r.outcome = r.refuse(refusal)
+		}
+	})
+	c.waiter.restart(e.now(), batch.Never-e.now())
+	stop := c.waiter.wait(done, nil)
+	interrupt()
+	<-done
+	switch r.arrived = e.now(); {
+	case over && (r.outcome == Committed || r.outcome == Uncertain || stop == nil):
+		c.takeOutcome(c.last, nil)
+	case stop != nil:
+		c.stop(stop)
+	}
+	c.waiter.restart(r.arrived, e.config.ParkTimeout)
+	return over || stop != nil
+}
+
+// runPatiently gives the row an outcome, and ends the lease. The flush is cancelled when ctx ends.
+func (c *Client) runPatiently(ctx context.Context, l pooledLease, lane pool.Table) {
+	e, r := c.engine, &c.row
+	w := &wait{lane: lane, key: r.awaited(), timeout: c.request.LockTimeout, began: e.now()}
+	e.waits.begin(w)
+	ended := make(chan struct{})
+	uncancelled := context.AfterFunc(ctx, func() {
+		for {
+			if l.pooled.Conn.Cancel(context.WithoutCancel(ctx)) != nil {
+				l.pooled.Conn.Close()
+			}
+			select {
+			case <-ended:
+				return
+			case <-time.After(cancelInterval):
+			}
+		}
+	})
+	r.outcome = Uncertain
+	panicked := e.flushPanics.Run(func() {
+		job := flush.Job{Rows: []*flush.Row{&r.Row}, Units: r.unit != nil, Now: w.began, Offset: &e.offset, LockWait: w.timeout, Timeout: c.request.StatementTimeout}
+		result := l.FlushPatiently(&job)
+		r.outcome = c.judgePatient(&result, e.now()-w.began)
+	})
+	close(ended)
+	e.waits.end(w, e.now())
+	if uncancelled() && panicked == nil {
+		l.release()
+	} else { // the cancel could hit its next user
+		l.discard()
+	}
+}
+
+// judgePatient returns the outcome of a patient flush that has taken so long. Only its client's own text may show that the row is bad.
+func (c *Client) judgePatient(result *flush.Result, took time.Duration) Outcome {
+	e, r := c.engine, &c.row
+	passed := func(code string, timeout time.Duration) bool {
+		return wire.HasCode(result.Err, code) && timeout > 0 && took >= timeout
+	}
+	refuse := func(with *wire.Error) Outcome {
+		r.unbound = result.Unbound
+		return r.refuse(with)
+	}
+	switch r.ranAlone = true; {
+	case result.End == batch.Uncertain:
+		e.log.Warn("a row that waited for a lock has an uncertain outcome", "table", r.shape.Plan.Table.QualifiedName(), "error", wire.Redact(result.Err))
+		return Uncertain
+	case result.End == batch.Committed && result.Sent == 1 && (r.Fate == flush.Stored || r.Fate == flush.Skipped):
+		return Committed
+	case passed(wire.CodeLockTimeout, c.request.LockTimeout):
+		return refuse(stopLockedOut.Err)
+	case passed(wire.CodeCancelled, c.request.StatementTimeout):
+		return refuse(stopTimedOut.Err)
+	case wire.HasCode(result.Err, wire.CodeCancelled) && !r.anyRow(func(r *row) bool { return r.shape.Plan.Code != nil }): // by an operator
+		return refuse(stopCancelled.Err)
+	case wire.HasCode(result.Err, wire.CodeDeadlock):
+		own, _ := errors.AsType[*wire.Error](result.Err)
+		return refuse(&wire.Error{Severity: own.Severity, Code: own.Code, Message: own.Message, Detail: own.Detail, Hint: own.Hint})
+	case result.End == batch.RolledBack && result.Cause == batch.TableChanged:
+		r.blamed().shape.table.record(result.Err, e.now())
+		return replan
+	case result.End == batch.RolledBack && result.Cause == batch.NoFault:
+		return replan
+	}
+	c.heldSince = e.now() // or a refusal for being late would hide its error
+	return Replay
+}

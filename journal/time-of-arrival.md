@@ -1,0 +1,83 @@
+# Times that decide a conflict
+
+## The problem
+
+A write's `now()` was the start of the transaction that stored it. Writes that had waited together in a node, for a pause, a lock or a
+backend, therefore got one time, though their clients had sent them apart. Under a key with a rounded time `DO NOTHING` skipped all but one.
+Under `WHERE state.at < EXCLUDED.at` an older write could win. No client got an error.
+
+The first remedy was a distance: rows with the same rest of the key started a grain apart. It took 830 lines, with an analysis of what
+triggers assign. It worked on one node only, and nine cases still lost rows. After a pause of 6 s, rows of a new statement under a key in
+milliseconds went seconds apart, and most got 53000.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep the distance, and patch it | Each patch had brought new cases. It cannot see other nodes |
+| Delete it, and state a limit | Eleven fixed cases lose rows again |
+| Give every row its time of arrival | A reader that polls by time misses the rows of each stall, on all tables |
+| Give it only where the time may decide a conflict | Chosen, with three additions below |
+
+At first the time was the flush's `now()` less the row's age in the node. That adds each flush's own delay on its way to the server. On a busy machine
+it made 2 of 150 rows meet that had come 5 ms apart, and a flush to a stopped server left a device stale. So such a flush now reads the server's
+clock in a round trip of its own, and all flushes convert by the smallest offset that any has found. No wall clock of the node's is stored.
+
+### Blocked rows
+
+A blocked row went to its session, where it would get a later time and win. A first trial kept it in the node, and tried it again in
+flushes. It then had no place in the lock's queue: jobs that took turns starved it, and timeouts came late.
+
+To let the session run the plan's statement would have needed the table's check, the binding and the replies of a flush there too.
+So the row gets a flush of its own instead, on the share of the backends that blocked rows have, and with its client's timeouts. The price is
+that a timeout's error is the node's, without the server's context line.
+
+### A stamp beside a guard
+
+In that trial `SET at = now()` without a guard kept its flush's time, and so beat a newer guarded write after a pause. Giving all stamps
+their arrival would harm the commonest use of `updated_at`, which is polling. Instead a node notes which columns a statement has compared,
+and plans the table's other statements again. What is left is a guard that this node has not yet planned. A direct client behind a held link loses in the same way.
+
+### What cannot be set back
+
+That is a transaction, anything else that passes through, and `clock_timestamp()` in a trigger. We first believed that no pool can help
+a transaction. It cannot make one right, but it knows how long it has held it, and can refuse it before it runs.
+
+- To turn a skip into an error afterwards was dropped. `BEGIN; INSERT; COMMIT` in one query has committed by then, and the late row may have taken the key of a punctual one.
+- To refuse each write that was held for some milliseconds was dropped too. With more clients than backends all are, and equal delays harm nobody.
+- Chosen: refuse one that was held for a second, or that would start too near a rival with the same rest of the key, or behind a newer one. Only a statement that could lose a write in silence is looked at, and only after a hold of over 10 ms.
+- "Too near" was first a difference of 10 ms between the two holds, and then a gap of 10 ms between the starts. Both let up to 11 of 200 transactions be skipped on a machine with a load of 180, where a new backend
+  takes far longer over its first statement. With a gap as long as the hold, up to 100 ms, three runs lost 0, 2 and 3, and direct clients 1, 0 and 0.
+
+## Measured
+
+100 clients write once each, 25 ms apart, during a fault. The node has 24 backends. PostgreSQL 18, single runs on a busy machine.
+A figure is rows that were skipped under a key of 10 ms, or for the guard, devices of 20 that end with an old state. Refusals with 40001 are in brackets.
+For a pause, the direct clients' link is held.
+
+| Write | Fault | Direct | The distance | Now |
+|---|---|---|---|---|
+| Insert under the key | Table locked | 0 | 0 | 0 |
+| | Standby stalls | 0 | 0 | 0 |
+| | Pause | 95 | 0 | 0 |
+| | Server stopped | 96 | 0 | 0 |
+| Guarded upsert | Table locked | 0 | 10 | 0 |
+| | Standby stalls | 0 | 13 | 0 |
+| | Pause | 20 | 0 | 0 |
+| | Server stopped | 19 | 0 | 1 |
+| The insert in a transaction | Table locked | 0 | 73 | 1 (82) |
+| | Standby stalls | 0 | 71 | 1 (81) |
+| | Pause | 95 | 86 | 0 (99) |
+| A trigger puts `clock_timestamp()` in the key | Table locked | 93 | 7 | 9 (86) |
+| | Standby stalls | 0 | 0 | 0 (87) |
+| | Pause | 87 | 0 | 0 (99) |
+
+- A flush that is sent to a stopped server gets a late time, so one device was stale. Direct clients fare far worse under that fault, so nothing was built for it.
+- The transactions that were still skipped had delays within 10 ms of their rival's, which is the key's whole grain here.
+- The trigger's rows are the loss against the distance: on one node it stored them, and now their clients must send them again. Five fixed cases
+  and one Go test now accept a refusal, and require that the row is then stored exactly once, or not at all if it is not sent again.
+
+## What stays open
+
+The node does not recognise a late write inside a function, and an `INSERT .. SELECT` only after a second and by its table's default.
+It could refuse every held call of a function that may skip an insert. That would fail ordinary transactions at each pause, for a key that few have.

@@ -1,0 +1,36 @@
+"""A function inserts a reading with DO NOTHING, under a key of the device and now() in whole seconds. Three calls come 1.1 s apart while
+transactions have all of the node's backends. Directly all are stored. Through the node they start together, and some are dropped.
+
+Who meets it: such a key behind a function, in a pause or while all backends are busy.
+Control: the key keeps its microseconds.
+"""
+
+import time
+
+from rig import CONTROL, Query, main, same
+
+
+def stored(server, endpoint):
+    server.sql("DELETE FROM reading")
+    holders, clients = [endpoint.wire() for _ in range(4)], [endpoint.wire() for _ in range(3)]
+    for holder in holders:
+        holder.send(Query("BEGIN; SELECT count(*) FROM reading"))
+    for client in clients:
+        client.send(Query("SELECT report(1)"))
+        time.sleep(1.1)  # the device's own pace
+    for holder in holders:
+        holder.send(Query("COMMIT"))
+    refused = sum(not client.read().ok for client in clients)
+    return int(server.value("SELECT count(*) FROM reading")) + refused
+
+
+def case(site):
+    server = site.postgres(fsync="off")
+    server.sql(
+        f"CREATE TABLE reading (device int, at timestamp{'' if CONTROL else '(0)'} DEFAULT now(), PRIMARY KEY (device, at))",
+        "CREATE FUNCTION report(int) RETURNS void LANGUAGE sql AS 'INSERT INTO reading VALUES ($1) ON CONFLICT DO NOTHING'",
+    )
+    same(stored(server, server), stored(server, site.proxy(server, "--max-backends", "4")), "readings that are stored or refused")
+
+
+main(case)
