@@ -68,7 +68,7 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 	}
 	if w.inDomain() && f.Restricted && f.Language != "c" {
 		w.Kinds |= KeepsRight
-		include(&w.restricted, f.OID)
+		include(&w.rights, Right{f.OID, true, under&borrowing != 0})
 	}
 	if w.inDomain() && f.body != nil && !isKnownExtension(f.Extension) && slices.ContainsFunc(f.Types, isOwn) { // the path decides on such a type's operators
 		w.Kinds |= KeepsStyle

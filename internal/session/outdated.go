@@ -106,7 +106,7 @@ func (s *session) isOutdated(st *prepared.Statement, ask catalog.Ask) bool {
 	if !last.Unsure && !now.Unsure {
 		moved = s.movedSchemas(last.Lookup, now.Lookup)
 	}
-	ended := last.Lookup.Temporary != now.Lookup.Temporary || s.calls.discarded > last.At
+	ended := last.Lookup.Temporary != now.Lookup.Temporary || s.history.Discarded > last.At
 	row := s.askOutdated(ask, s.resolve(st, nil).Relations(), cmp.Or(last.Horizon, noHorizon), moved)
 	if row == nil {
 		if ended = ended || len(moved) > 0; ended { // or else the next use asks for the same span

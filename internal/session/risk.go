@@ -7,6 +7,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/residue"
 )
 
 // hiddenSkips is what may succeed only because a row is there already, while no tag shows that.
@@ -14,7 +15,7 @@ const hiddenSkips = plain.SkipsWithin | plain.Unseen
 
 // holds reports whether the verdicts are known to be right about what has run.
 func (l *link) holds(checked bool) bool {
-	return !l.work.reach.unproved && !l.work.durable.temporary && (checked || !l.unfit && !slices.ContainsFunc(l.work.reach.verdicts, restsOnDefinitions))
+	return !l.work.reach.unproved && !l.work.durable.temporary && (checked || l.residue.Spoiled() == residue.None && !slices.ContainsFunc(l.work.reach.verdicts, restsOnDefinitions))
 }
 
 // onDisk reports whether the lease's commits have had a durable level.

@@ -77,7 +77,7 @@ func (s *session) askWithin(sql string, args ...string) ([][]string, error) {
 func (s *session) keepColumns(name []byte, st *prepared.Statement, now []wire.Field) bool {
 	q := sqltext.ReadStarQuery(st.SQL, s.env.dialect)
 	ofNoTable := func(f wire.Field) bool { return f.Table == 0 }
-	if q == nil || !slices.ContainsFunc(now, ofNoTable) || st.Lookup != s.lookup() || strings.Contains(st.Lookup.Local, plain.Unknown) || s.calls.discarded > st.At ||
+	if q == nil || !slices.ContainsFunc(now, ofNoTable) || st.Lookup != s.lookup() || strings.Contains(st.Lookup.Local, plain.Unknown) || s.history.Discarded > st.At ||
 		!s.env.asciiSafe || !s.lexesAlike(st) || s.isRewritten(st) || s.isForbidden() {
 		return false
 	}

@@ -38,3 +38,12 @@ func Assignment(name, value string) (sql string, args []string) {
 	}
 	return "SELECT WHERE pg_catalog.set_config($1, $2, false) IS NULL", []string{name, value}
 }
+
+// RoleOID returns the OID in a value that RoleValue has made, or "".
+func RoleOID(value string) string {
+	role, ok := strings.CutPrefix(value, identified)
+	if oid, _, _ := strings.Cut(role, " "); ok {
+		return oid
+	}
+	return ""
+}
