@@ -6,7 +6,7 @@ GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2
 # An archive has the manual alone, so its links to the journal and the code become text.
 UNLINK_SOURCE = sed -E -z -i 's,\[([^][]*)\]\((\.\./)?((journal|cmd|internal|scripts|test|\.ci)/[^)]*)\),\1 (in the source: `\3`),g'
 
-.PHONY: build demo soak test test-long test-versions test-race test-drivers test-packaging test-known lint dist clean
+.PHONY: build demo soak test test-long test-versions test-race race-units race-campaign test-drivers test-packaging test-known lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/ ./cmd/...
@@ -25,7 +25,7 @@ GO_TEST = scripts/with-postgres go test -vet=off -p $(PACKAGES_AT_ONCE) -paralle
 LONG_NAMES = $(shell grep -v '^\#' test/long.txt | xargs | tr ' ' '|')
 LONG = ^($(LONG_NAMES))$$
 test:
-	$(GO_TEST) -skip '$(LONG)' ./...
+	$(GO_TEST) -skip '$(LONG)' ./test/... ./...
 
 # Only the packages that have such tests are linked. The longest go first.
 LONG_FILES = $(shell grep -rlE --include='*_test.go' --exclude-dir=drivers --exclude-dir=packaging '^func ($(LONG_NAMES))\b' cmd internal test)
@@ -38,8 +38,13 @@ test-versions:
 
 # Needs a C compiler. A node that finds a race goes on, and leaves a report.
 RACE = $(CURDIR)/bin/race
-test-race:
-	$(GO_TEST) -race ./internal/... ./cmd/...
+test-race: race-units race-campaign
+
+# The longest packages go first.
+race-units:
+	$(GO_TEST) -race ./cmd/... ./internal/merge ./internal/testkit/bench/audit ./internal/...
+
+race-campaign:
 	rm -rf $(RACE)
 	go build -race -o $(RACE)/ ./cmd/pgcarpool
 	PGCARPOOL_TEST_BINARY=$(RACE)/pgcarpool GORACE=log_path=$(RACE)/report $(GO_TEST) -run '^TestShortCampaign$$' ./test/campaigns

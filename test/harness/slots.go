@@ -19,7 +19,7 @@ const SlotsEnv = "PGCARPOOL_TEST_SLOTS"
 
 const (
 	slotLease = time.Minute // since a holder may be waiting for subtests that need slots too
-	slotPoll  = 50 * time.Millisecond
+	slotPoll  = 30 * time.Millisecond
 	spareCPU  = 0.15 // the share that counts as some cores
 )
 
