@@ -32,8 +32,8 @@ func (s *session) unchain() {
 	}
 	modes, err := s.ask(unchainSQL)
 	for began := time.Now(); err != nil; time.Sleep(time.Millisecond) { // as by a cancel that was too late for the client's
-		if l.broken != nil || time.Since(began) > lastWords {
-			_ = l.lose(err)
+		if l.Broken != nil || time.Since(began) > lastWords {
+			_ = l.Lose(err)
 			s.txn.Mend()
 			return
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
@@ -65,11 +66,11 @@ func (s *session) noteAdmitted(st *prepared.Statement) error {
 	commits := autocommit || st != nil && st.Summary.Has(classify.Commit)
 	switch l.work.durable.onlyRead = false; {
 	case !l.nothingCommits():
-	case commits && !l.work.flight.executed && barrier.MarksMatter(l.conn) && (!l.proved(true) || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.conn)): // a check may fail
-		l.work.durable.ticket = s.m.barrier.FreshTicketFor(s.waitContext(), l.conn)
+	case commits && !l.work.flight.executed && barrier.MarksMatter(l.Conn) && (!l.proved(true) || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.Conn)): // a check may fail
+		l.work.durable.ticket = s.m.barrier.FreshTicketFor(s.waitContext(), l.Conn)
 		return s.hearBackend()
 	default:
-		l.work.durable.ticket = barrier.TicketFor(l.conn)
+		l.work.durable.ticket = barrier.TicketFor(l.Conn)
 	}
 	return nil
 }
@@ -83,17 +84,17 @@ func (s *session) couldMerge(st *prepared.Statement) bool {
 		return false
 	}
 	l := s.link
-	if !s.env.asciiSafe || !barrier.MarksMatter(l.conn) { // its text cannot be read, or a barrier waits for no standby
+	if !s.env.asciiSafe || !barrier.MarksMatter(l.Conn) { // its text cannot be read, or a barrier waits for no standby
 		return true
 	}
-	away := s.m.barrier.StandbyAway(l.conn)
-	l.work.flight.caughtUp = l.work.flight.caughtUp || away // a cancel may find the backend idle
+	away := s.m.barrier.StandbyAway(l.Conn)
+	l.CaughtUp = l.CaughtUp || away // a cancel may find the backend idle
 	return s.merger.CouldMerge(st.SQL, st.Params(), st == &s.query, away)
 }
 
 // hearBackend follows a wait. A loss meanwhile must show before the next message is sent, which would make that uncertain.
 func (s *session) hearBackend() error {
-	for l := s.link; len(l.conn.R.Buffered()) > 0 || !l.conn.Alive(); {
+	for l := s.link; len(l.Conn.R.Buffered()) > 0 || !l.Conn.Alive(); {
 		if err := s.receive(); err != nil {
 			return err
 		}
@@ -102,7 +103,7 @@ func (s *session) hearBackend() error {
 }
 
 // noteReply takes any reply for the client but an error. Even a Parse, a Bind or a Describe can run code.
-func (d *durability) noteReply(o *op, typ byte, body []byte) {
+func (d *durability) noteReply(o *relay.Op, typ byte, body []byte) {
 	switch typ {
 	case wire.MsgCloseComplete:
 	case wire.MsgCommandComplete:
@@ -110,7 +111,7 @@ func (d *durability) noteReply(o *op, typ byte, body []byte) {
 	case wire.MsgPortalSuspended, wire.MsgFunctionCallResponse:
 		d.open |= ran
 	default:
-		if st := cmp.Or(o.stmt, o.binds); st == nil || !onlyControls(st) {
+		if st := cmp.Or(o.Stmt, o.Binds); st == nil || !onlyControls(st) {
 			d.open |= touched
 		}
 	}
@@ -122,7 +123,7 @@ func onlyControls(st *prepared.Statement) bool {
 }
 
 // noteResult takes the tag of a client's statement that has succeeded.
-func (d *durability) noteResult(o *op, tag []byte) {
+func (d *durability) noteResult(o *relay.Op, tag []byte) {
 	switch string(tag) {
 	case "ALTER SYSTEM": // it runs alone and writes only a file. It is how a wait for a lost standby is ended
 		return
@@ -149,7 +150,7 @@ func (d *durability) noteResult(o *op, tag []byte) {
 		"LISTEN", "UNLISTEN", "NOTIFY", "LOAD", "CHECKPOINT":
 		d.open |= touched
 	case "VACUUM", "ANALYZE":
-		if d.open |= touched; o.splits {
+		if d.open |= touched; o.Splits {
 			d.split |= d.open
 		}
 	case "SELECT", "INSERT", "UPDATE", "DELETE", "MERGE", "EXPLAIN", "FETCH", "MOVE", "COPY":
@@ -157,19 +158,19 @@ func (d *durability) noteResult(o *op, tag []byte) {
 	case "DECLARE":
 		d.open |= ran | declared
 	default: // CALL, DO and DDL
-		if d.open |= ran; o.splits {
+		if d.open |= ran; o.Splits {
 			d.split |= d.open
 		}
 	}
 }
 
 // noteError takes a client's message that has failed.
-func (l *link) noteError(o *op) {
+func (l *link) noteError(o *relay.Op) {
 	calls := l.work.flight.commit == commitsEarly
-	if o.typ == wire.MsgQuery {
-		calls = o.stmt != nil && !o.stmt.Summary.Plannable
+	if o.Kind == wire.MsgQuery {
+		calls = o.Stmt != nil && !o.Stmt.Summary.Plannable
 	}
-	if o.splits && calls && l.work.reach.Kinds.Has(plain.RunsCode) {
+	if o.Splits && calls && l.work.reach.Kinds.Has(plain.RunsCode) {
 		l.work.durable.split |= l.work.durable.shaken | touched // it may have failed behind a COMMIT
 	}
 }
@@ -204,7 +205,7 @@ func (s *session) secure(checked bool) error {
 	if l.needsBarrier(checked) {
 		if err := s.awaitBarrier(checked); err != nil {
 			l.work.durable.interrupted = true // so that the loss is uncertain
-			return l.lose(err)
+			return l.Lose(err)
 		}
 	}
 	l.work.durable.committed, l.work.durable.interrupted = 0, false
@@ -214,7 +215,7 @@ func (s *session) secure(checked bool) error {
 func (s *session) awaitBarrier(checked bool) error {
 	l := s.link
 	// The client's own cancel has come too late for what is committed. Anybody else's is meant to end the wait.
-	if l.work.durable.interrupted && (!s.cancelled.Load() || l.broken != nil) {
+	if l.work.durable.interrupted && (!s.cancelled.Load() || l.Broken != nil) {
 		return errUnreplicated
 	}
 	spared := func() bool {
@@ -230,10 +231,10 @@ func (s *session) awaitBarrier(checked bool) error {
 		if s.ctx.Err() != nil || s.aborted.Load() || s.killed.Load() {
 			return context.Canceled
 		}
-		switch err := s.m.barrier.Secure(ctx, l.conn, doubt); {
+		switch err := s.m.barrier.Secure(ctx, l.Conn, doubt); {
 		case err != nil && ctx.Err() != nil:
-		case wasCancelled(err) && !l.work.reach.Kinds.Has(stores) && !s.m.barrier.StandbyAway(l.conn): // it was not meant for this read
-		case errors.Is(err, barrier.ErrNoBackend) && s.txn.Idle() && l.ops.Head() == nil && l.ops.State() == pipeline.Synced:
+		case wasCancelled(err) && !l.work.reach.Kinds.Has(stores) && !s.m.barrier.StandbyAway(l.Conn): // it was not meant for this read
+		case errors.Is(err, barrier.ErrNoBackend) && s.txn.Idle() && l.Ops.Head() == nil && l.Ops.State() == pipeline.Synced:
 			return doubt.SecureBy(s.runBarrier)
 		default:
 			return err
@@ -249,7 +250,7 @@ func wasCancelled(err error) bool {
 // runBarrier is for a server that takes no new connection, as in a smart shutdown. The backend is idle.
 func (s *session) runBarrier(sql string) error {
 	l := s.link
-	l.counts.reads = "" // its own reads are counted too
+	l.Reads = "" // its own reads are counted too
 	if _, err := s.ask(sql); err != nil || !l.work.durable.interrupted {
 		return err
 	}
@@ -260,13 +261,13 @@ func (s *session) runBarrier(sql string) error {
 // standby that is away, though it may only have read. Until then, its locks still tell.
 func (s *session) beforeCommit() error {
 	l := s.link
-	if !l.nothingCommits() || !s.m.barrier.StandbyAway(l.conn) || !l.maySkip(ran) && !l.readsLazily(l.work.reach.Kinds) {
+	if !l.nothingCommits() || !s.m.barrier.StandbyAway(l.Conn) || !l.maySkip(ran) && !l.readsLazily(l.work.reach.Kinds) {
 		return nil
 	}
 	if err := s.catchUp(); err != nil || s.txn.Skipping() {
 		return err
 	}
-	l.work.durable.onlyRead = l.work.durable.split == 0 && l.work.durable.open&declared == 0 && s.m.barrier.OnlyReads(s.waitContext(), l.conn)
+	l.work.durable.onlyRead = l.work.durable.split == 0 && l.work.durable.open&declared == 0 && s.m.barrier.OnlyReads(s.waitContext(), l.Conn)
 	return s.hearBackend()
 }
 
@@ -278,7 +279,7 @@ func (s *session) needsBeforeCommit(query *prepared.Statement) bool {
 
 // waitsThoughItReads reports whether only beforeCommit can spare a text the wait for a standby.
 func (s *session) waitsThoughItReads(query *prepared.Statement) bool {
-	if !s.m.barrier.StandbyAway(s.link.conn) || query.Summary.Writes {
+	if !s.m.barrier.StandbyAway(s.link.Conn) || query.Summary.Writes {
 		return false
 	}
 	v := s.resolve(query, nil)

@@ -8,36 +8,37 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/contain"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // copyIn relays one COPY FROM STDIN. The server may send notices or an error at any time, and stops reading
 // if they are not read, so a second goroutine carries the data while this one goes on with the replies.
-func (s *session) copyIn(o *op) error {
+func (s *session) copyIn(o *relay.Op) error {
 	if err := s.sendReplies(); err != nil {
 		return err
 	}
 	l := s.link
-	p := &pump{in: &s.in, conn: l.conn, rearm: s.disarm, flushes: o.typ == wire.MsgExecute}
+	p := &pump{in: &s.in, conn: l.Conn, rearm: s.disarm, flushes: o.Kind == wire.MsgExecute}
 	done := make(chan error, 1)
 	s.grown = true
 	go func() {
 		err := contain.ErrPanic
 		_ = s.m.contained.Run(func() { err = p.run() })
 		if err != nil {
-			l.conn.Close() // which rolls the COPY back, and ends the wait for replies
+			l.Conn.Close() // which rolls the COPY back, and ends the wait for replies
 		}
 		done <- err
 	}()
 
 	err := s.awaitCopyEnd()
 	if err != nil {
-		l.conn.Close()
+		l.Conn.Close()
 	}
 	p.stop.Store(true)
 	s.wake()
 	if pumpErr := <-done; pumpErr != nil {
-		l.broken = pumpErr
+		l.Broken = pumpErr
 		s.noteCutShort(o)
 		return s.readError(pumpErr)
 	}
@@ -54,7 +55,7 @@ func (s *session) copyIn(o *op) error {
 // have answered a Sync, and not ignored it. Later errors have a context, in the server's language, that names the COPY's line.
 // So has a trigger's, but a client that has sent data goes on to another Sync, and is better off with one answer than with two.
 func (l *link) failedBeforeData(sent bool) bool {
-	typ, body, err := l.conn.R.PeekReport(maxWhole)
+	typ, body, err := l.Conn.R.PeekReport(maxWhole)
 	if err != nil || typ != wire.MsgErrorResponse {
 		return false
 	}
@@ -71,7 +72,7 @@ const strayReason = "pgcarpool: unexpected message"
 
 // refuseStray ends the session, as the server does, if the COPY was still running when another message came.
 func (s *session) refuseStray(typ byte) error {
-	_, body, err := s.link.conn.R.PeekReport(maxWhole)
+	_, body, err := s.link.Conn.R.PeekReport(maxWhole)
 	if err != nil || !bytes.Contains(body, []byte(strayReason)) {
 		return nil // the reader of the backend will see the failure
 	}
@@ -83,9 +84,9 @@ func (s *session) refuseStray(typ byte) error {
 // awaitCopyEnd relays replies up to the one that ends the COPY, and leaves that unread.
 func (s *session) awaitCopyEnd() error {
 	for {
-		typ, _, err := s.link.conn.R.Header()
+		typ, _, err := s.link.Conn.R.Header()
 		if err != nil {
-			return s.link.lose(err)
+			return s.link.Lose(err)
 		}
 		if typ == wire.MsgCommandComplete || typ == wire.MsgErrorResponse {
 			return nil

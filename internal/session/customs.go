@@ -19,7 +19,7 @@ var foreignSetting = &plain.Verdict{Level: plain.Owner, Cause: plain.Cause{Objec
 // noteForeignNames is for a client that has left UTF8, in which its settings' names were proved and are kept.
 func (s *session) noteForeignNames() {
 	l := s.link
-	if settings.FindParam(l.conn.Params(), "client_encoding") == "UTF8" {
+	if settings.FindParam(l.Conn.Params(), "client_encoding") == "UTF8" {
 		return
 	}
 	names := slices.Concat(l.work.reach.Settings, l.work.reach.Locals)

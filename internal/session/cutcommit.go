@@ -30,7 +30,7 @@ func (s *session) forwardCutCommit() error {
 	} else if !s.txn.Open() || s.link.work.flight.stop != unstopped {
 		return s.conclude()
 	}
-	s.link.work.flight = inFlight{stage: atMessage}
+	s.link.work.flight, s.link.CaughtUp = inFlight{stage: atMessage}, false
 	s.query.SQL, s.query.Classified = []byte("COMMIT"), false
 	return s.forwardQuery(false, false)
 }

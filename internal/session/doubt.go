@@ -22,7 +22,7 @@ type doubt struct {
 // doubtState closes a lost backend that may have had state after all, and returns the session's doom.
 func (s *session) doubtState() error {
 	l := s.link
-	d := doubt{l.broken, l.work.reach.toRefresh(), s.doubtedSince()}
+	d := doubt{l.Broken, l.work.reach.toRefresh(), s.doubtedSince()}
 	s.forgetDraws()
 	s.discard()
 	return d

@@ -6,22 +6,20 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
 
 // Why a session ends. It may also end with a *wire.Error, which is sent to the client as FATAL.
 var (
-	errClientLeft  = errors.New("the client has left")
-	errReset       = errors.New("the stream to the client is broken")
-	errBackendLost = errors.New("the backend is lost") // link.broken has the cause
-	errExited      = errors.New("the client has had its own error as FATAL, under exit_on_error")
-	errTold        = errors.New("the client has been told of a lost backend")
+	errClientLeft = errors.New("the client has left")
+	errReset      = errors.New("the stream to the client is broken")
+	errExited     = errors.New("the client has had its own error as FATAL, under exit_on_error")
+	errTold       = errors.New("the client has been told of a lost backend")
 )
 
 // Where the server would raise the same error, these use its words.
 
-func errCancelled() *wire.Error {
-	return wire.Errorf(wire.CodeCancelled, "canceling statement due to user request")
-}
+func errCancelled() *wire.Error { return relay.Cancelled() }
 
 func errTimedOut() *wire.Error {
 	return wire.Errorf(wire.CodeCancelled, "canceling statement due to statement timeout")

@@ -8,6 +8,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/notify"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
 
 // A leased backend listens on its session's channels, beside the hub. So whatever a statement does with them, in a
@@ -30,7 +31,7 @@ func (s *session) lendChannels() error {
 	if lost := s.lostChannels(); lost != nil {
 		return lost
 	}
-	s.listener.Claim(l.conn.PID, s.pid)
+	s.listener.Claim(l.Conn.PID, s.pid)
 	for some := range slices.Chunk(l.work.channel.Lent, lentAtOnce) {
 		l.work.reach.Kinds |= plain.Channels
 		if err := s.listenOnBackend(some); err != nil {
@@ -41,14 +42,14 @@ func (s *session) lendChannels() error {
 }
 
 func (s *session) listenOnBackend(channels []string) (err error) {
-	l, own := s.link, op{hidden: true, asked: true}
+	l, own := s.link, relay.Asked()
 	for range askAttempts {
-		l.undefer()
-		l.execute("SELECT pg_catalog.set_config('statement_timeout', '0', true), pg_catalog.set_config('client_encoding', $1, true)", own, notify.Unconverted)
+		l.Undefer()
+		l.Execute("SELECT pg_catalog.set_config('statement_timeout', '0', true), pg_catalog.set_config('client_encoding', $1, true)", own, notify.Unconverted)
 		for _, channel := range channels {
-			l.execute("LISTEN "+sqltext.QuoteIdent(channel), own)
+			l.Execute("LISTEN "+sqltext.QuoteIdent(channel), own)
 		}
-		l.sync(own)
+		l.Sync(own)
 		if _, err = s.takeAnswer(); !wire.HasCode(err, wire.CodeCancelled) {
 			break
 		}
@@ -126,7 +127,7 @@ func (s *session) leaveToHub() error {
 // handOver moves the backend's channels to the hub, and delivers all notifications up to then, each once.
 // The hub has had those that are kept all along.
 func (s *session) handOver(channels []string, kept map[string]bool) error {
-	l, mark := s.link, newName()
+	l, mark := s.link, relay.NewName()
 	if e := s.listen(s.ctx, channels); e != nil { // it has committed, so a cancel is too late
 		return e
 	}
@@ -161,7 +162,7 @@ func (s *session) deliverReceived() (err error) {
 	l := s.link
 	var shared []byte
 	for err == nil && s.listener.Due() && len(shared) <= carry.MaxReceived {
-		shared, err = s.listener.Take(s.ctx, shared, l.conn.Param("client_encoding"))
+		shared, err = s.listener.Take(s.ctx, shared, l.Conn.Param("client_encoding"))
 	}
 	if err != nil {
 		return err
@@ -169,7 +170,7 @@ func (s *session) deliverReceived() (err error) {
 		return notify.Overflow()
 	}
 	own, had := l.work.channel.Received, len(s.out)
-	carry.ReplaceSender(own, l.conn.PID, s.pid)
+	carry.ReplaceSender(own, l.Conn.PID, s.pid)
 	s.out = slices.Concat(s.out, carry.Without(shared, own), own)
 	s.showSenders(s.out[had:])
 	return nil
@@ -191,7 +192,7 @@ func (s *session) receiveNotification(body []byte) (err error) {
 func (s *session) takeReceived() (own []byte) {
 	l := s.link
 	own, l.work.channel.Received = l.work.channel.Received, nil
-	carry.ReplaceSender(own, l.conn.PID, s.pid)
+	carry.ReplaceSender(own, l.Conn.PID, s.pid)
 	s.showSenders(own)
 	return own
 }

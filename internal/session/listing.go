@@ -13,6 +13,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
 
 // No backend takes a statement that no longer parses, and yet the client's own would list it. So while there is one, a query
@@ -27,7 +28,7 @@ func (s *session) noteListings(text *prepared.Statement) error {
 		lacks = lacks || s.statements.Copy(st) < prepared.Unchecked
 	}
 	if !lacks || text.Summary.Count != 1 || text == &s.query && text.Summary.Params ||
-		!s.env.asciiSafe || l.conn.Version/10000 > catalog.NewestMajor { // whose view may have other columns
+		!s.env.asciiSafe || l.Conn.Version/10000 > catalog.NewestMajor { // whose view may have other columns
 		return nil
 	}
 	note := func(st *prepared.Statement) {
@@ -46,12 +47,12 @@ func (s *session) noteListings(text *prepared.Statement) error {
 	if l.work.flight.listings == nil {
 		return nil
 	}
-	l.close(wire.KindStatement, ownName, op{hidden: true})
-	l.parseAs(ownName, text.SQL, text.Params(), op{hidden: true})
-	l.describe(wire.KindStatement, ownName, op{hidden: true, learns: true})
-	l.close(wire.KindStatement, ownName, op{hidden: true})
+	l.Drop(relay.OwnName)
+	l.Parse(relay.OwnName, text.SQL, text.Params(), relay.Hidden())
+	l.Describe(wire.KindStatement, relay.OwnName, relay.Op{Hidden: true, Learns: true})
+	l.Drop(relay.OwnName)
 	err := s.catchUp()
-	l.work.flight.listed = &merge.Description{Fields: l.answer.fields}
+	l.work.flight.listed = &merge.Description{Fields: l.Answer.Fields}
 	return err
 }
 
@@ -133,7 +134,7 @@ func (s *session) listingSQL(query *prepared.Statement) string {
 		if st.Source != nil {
 			text = st.Source
 		}
-		if s.link.conn.Version >= 160000 {
+		if s.link.Conn.Version >= 160000 {
 			types += ", " + resultTypesSQL(st) + asTypes
 		}
 		literal := sqltext.QuoteLiteral(name.String())

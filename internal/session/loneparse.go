@@ -4,6 +4,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
@@ -30,11 +31,11 @@ func (s *session) forfeitsPlace(held *pool.Lease, n *need) bool {
 // parseMayWait tries a statement on an idle backend, and reports whether its Parse may wait for a lock.
 func (s *session) parseMayWait(st *prepared.Statement) bool {
 	const codeDenied = "42501" // perhaps the timeout itself
-	l, own := s.link, op{hidden: true, asked: true}
-	l.undefer()
-	l.execute(tolerantSQL, own)
-	l.parseAs(nil, st.SQL, st.Params(), own)
-	l.sync(own)
+	l, own := s.link, relay.Asked()
+	l.Undefer()
+	l.Execute(tolerantSQL, own)
+	l.Parse(nil, st.SQL, st.Params(), own)
+	l.Sync(own)
 	_, err := s.takeAnswer()
 	return err != nil && (!isRefusal(err) || asServerError(err).Class() != "42" && asServerError(err).Class() != "22" || wire.HasCode(err, codeDenied))
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
 
@@ -33,13 +34,13 @@ func (s *session) noteLurking() {
 
 // seekLurking asks an idle backend, where the answer could spare a wait for the standby. It fails only if the backend is lost.
 func (s *session) seekLurking(n need) error {
-	if s.lurking != mayLurk || !barrier.MarksMatter(s.link.conn) || n.first != nil && s.resolve(n.first, n.params).Kinds.Has(hiddenSkips) {
+	if s.lurking != mayLurk || !barrier.MarksMatter(s.link.Conn) || n.first != nil && s.resolve(n.first, n.params).Kinds.Has(hiddenSkips) {
 		return nil
 	}
 	rows, err := s.ask("SET LOCAL statement_timeout = 0; SELECT pg_catalog.pg_my_temp_schema()")
 	switch {
-	case s.link.broken != nil:
-		return errBackendLost
+	case s.link.Broken != nil:
+		return relay.ErrLost
 	case err != nil:
 	case rows[0][0] == "0":
 		s.lurking = nothingLurks

@@ -10,6 +10,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
 
 // A client's own backend would read a %TYPE when it first reaches the function, which may be at any call. So what another
@@ -48,13 +49,13 @@ func (l *link) mayLook() bool { return time.Since(l.counts.naming.refusedAt) >= 
 // lookAtNames asks an idle backend whether a relation has changed since its last look, and returns its reads of all else.
 // A loss shows at the next exchange.
 func (s *session) lookAtNames() (others lease.Reads) {
-	l, own, sent := s.link, op{hidden: true, asked: true}, plain.Now()
+	l, own, sent := s.link, relay.Asked(), plain.Now()
 	if !l.mayLook() {
 		return s.takeLook(nil, nil, sent)
 	}
-	l.undefer()
+	l.Undefer()
 	l.executeOwn(lease.Names, own)
-	l.sync(own)
+	l.Sync(own)
 	rows, err := s.takeAnswer()
 	return s.takeLook(rows, err, sent)
 }
@@ -93,7 +94,7 @@ func (s *session) explainReads() {
 // stampsHold reports whether the backend's other reads are of schemas, functions, types and domains' checks, and none of those has changed since movedAt.
 // If not, the caller must advance that.
 func (s *session) stampsHold(others lease.Reads) bool {
-	l, own := s.link, op{hidden: true, asked: true}
+	l, own := s.link, relay.Asked()
 	args := lease.StampArgs(l.counts.others, others, 0)
 	if args != nil && lease.NeedsWitnesses(args) {
 		args = s.callWitnesses()
@@ -101,10 +102,10 @@ func (s *session) stampsHold(others lease.Reads) bool {
 	if args == nil {
 		return false
 	}
-	l.undefer()
+	l.Undefer()
 	l.executeOwn(lease.Unhindered, own)
 	l.executeOwn(lease.Stamp, own, args...)
-	l.sync(own)
+	l.Sync(own)
 	rows, _ := s.takeAnswer()
 	return len(rows) > 0 && l.counts.stamps.Take(args, rows[0])
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
 
 // The server reads a statement's literals anew, under the present settings, once its plan has ended. It may do so at any use,
@@ -35,8 +36,8 @@ func (s *session) redateAhead(n need) error {
 	if len(s.statements.Named) > 0 && adjusts(s.resolve(n.first, n.params)) {
 		s.noteHorizon(s.askCatalog)
 	}
-	if s.link.broken != nil {
-		return errBackendLost
+	if s.link.Broken != nil {
+		return relay.ErrLost
 	}
 	return nil
 }
@@ -46,10 +47,10 @@ func (s *session) askIfFree(sql string, args ...string) ([][]string, error) {
 	if ready, _ := s.m.pool.Aside(s.client.Login); !ready {
 		return nil, nil
 	}
-	s.link.stopIdleTimer()
+	s.link.StopIdleTimer()
 	rows, err := s.aside()(sql, args...)
 	if s.cancelled.Load() { // it may have met an idle backend
-		s.link.fail(errCancelled())
+		s.link.Fail(errCancelled())
 	}
 	return rows, err
 }
@@ -98,7 +99,7 @@ func (s *session) isRedefined(st *prepared.Statement) bool {
 // isOutdated looks for what ends a plan and changes no proof.
 func (s *session) isOutdated(st *prepared.Statement, ask catalog.Ask) bool {
 	last, now := st.Used, s.use()
-	hasCopy := s.statements.Copy(st) >= prepared.Unchecked || s.link.unnamed == st // which sees to that itself
+	hasCopy := s.statements.Copy(st) >= prepared.Unchecked || s.link.Unnamed == st // which sees to that itself
 	if hasCopy || last.At > s.leasedAt && last.Lookup == now.Lookup || s.txn.Failed() || !s.hasTimeLiteral(st) {
 		return false
 	}

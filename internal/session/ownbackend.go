@@ -43,7 +43,7 @@ func (s *session) takeOwnBackend() error {
 		return asServerError(err)
 	}
 	s.m.metrics.ownBackends.given.Inc()
-	s.holds, s.toldPID = carry.OwnBackend, s.link.conn.PID
+	s.holds, s.toldPID = carry.OwnBackend, s.link.Conn.PID
 	s.env.named = settings.Set{} // the server itself resets it to that
 	s.link.withdraw()
 	if err := s.readDefaults(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
 
 // A statement's literals keep the meaning that they had at its Parse, so it remembers the settings of that moment.
@@ -72,7 +73,7 @@ func (s *session) refreshParsing(st *prepared.Statement) error {
 		return nil
 	}
 	l.work.flight.parsing = parsingAsked
-	l.runAs(parsingSQL(), op{hidden: true, refreshes: true})
+	l.RunAs(parsingSQL(), relay.Op{Hidden: true, Refreshes: true})
 	return s.catchUp()
 }
 
@@ -122,8 +123,8 @@ func (s *session) asBefore(st *prepared.Statement) (restore func()) {
 	if !s.isDated(st) {
 		return func() {}
 	}
-	s.link.run(adjustingSQL(s.env.parsing, st.Parsing))
-	return func() { s.link.run(adjustingSQL(st.Parsing, s.env.parsing)) }
+	s.link.Run(adjustingSQL(s.env.parsing, st.Parsing))
+	return func() { s.link.Run(adjustingSQL(st.Parsing, s.env.parsing)) }
 }
 
 // adjustingSQL returns a statement that goes from one set of settings to another until the transaction ends.

@@ -21,6 +21,6 @@ func (s *session) keepProcessID() {
 // noteToldPID takes a statement that is about to run. See showSenders.
 func (s *session) noteToldPID(summary *classify.Summary) {
 	if summary.ShowsPID {
-		s.toldPID = s.link.conn.PID
+		s.toldPID = s.link.Conn.PID
 	}
 }

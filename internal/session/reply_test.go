@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
 
 // A commit may give any number of notices, so none may cost a search through those before it.
@@ -14,9 +15,9 @@ func TestNoticeGoesAheadOfTheTagWithoutReadingEarlierOnes(t *testing.T) {
 	notice, tag := wire.Append(nil, wire.MsgNoticeResponse, body), wire.AppendCommandComplete(nil, "INSERT 0 1")
 	s := &session{link: new(link), scratch: new(scratch)}
 	s.out, s.link.work.flight.lone = bytes.Clone(tag), convertedRead
-	s.notice(new(op), body)
+	s.notice(new(relay.Op), body)
 	copy(s.out[1:], wire.Append(nil, 0, make([]byte, len(body)+len(tag)))[1:wire.HeaderLen]) // a search from the start would now miss the tag
-	s.notice(new(op), body)
+	s.notice(new(relay.Op), body)
 	if got, want := s.out[len(notice):], slices.Concat(notice, tag); !bytes.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}

@@ -139,7 +139,7 @@ func (s *session) notePlans(summary *classify.Summary, v *plain.Verdict) {
 		l.withdraw()
 	}
 	if l.residue.NotePlans(&u) {
-		s.planner = l.conn.PID
+		s.planner = l.Conn.PID
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -17,11 +18,11 @@ const (
 
 // failRetyped has the server fail at this point of the pipeline, as for a result that has changed.
 func (l *link) failRetyped() {
-	l.run(firstPathSQL)
-	l.parseAs(nil, []byte(retypedSQL), nil, op{hidden: true}) // a named one would stay, since the server skips all behind its error
-	l.run(secondPathSQL)
-	l.describe(wire.KindStatement, nil, op{hidden: true})
-	l.fail(errResultChanged()) // for a role that may not use information_schema
+	l.Run(firstPathSQL)
+	l.Parse(nil, []byte(retypedSQL), nil, relay.Hidden()) // a named one would stay, since the server skips all behind its error
+	l.Run(secondPathSQL)
+	l.Describe(wire.KindStatement, nil, relay.Hidden())
+	l.Fail(errResultChanged()) // for a role that may not use information_schema
 }
 
 // askRetyped returns that error to a session that has no backend.

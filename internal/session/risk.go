@@ -20,12 +20,12 @@ func (l *link) holds(checked bool) bool {
 
 // onDisk reports whether the lease's commits have had a durable level.
 func (l *link) onDisk(checked bool) bool {
-	return l.holds(checked) && l.conn.CommitsDurably() && !l.work.reach.Kinds.Has(plain.Relaxes)
+	return l.holds(checked) && l.Conn.CommitsDurably() && !l.work.reach.Kinds.Has(plain.Relaxes)
 }
 
 // proved reports whether they have stored nothing, or else have had a durable level, and would have told of a wait that was cut short.
 func (l *link) proved(checked bool) bool {
-	return l.onDisk(checked) && l.conn.Warns() || l.holds(checked) && l.seemsToRead() || l.ranNoQuery()
+	return l.onDisk(checked) && l.Conn.Warns() || l.holds(checked) && l.seemsToRead() || l.ranNoQuery()
 }
 
 // stores is what may need the log.
@@ -39,7 +39,7 @@ func (l *link) seemsToRead() bool {
 
 // readsLazily reports whether such statements are proved to read, at a level that may not be durable.
 func (l *link) readsLazily(kinds plain.Kinds) bool {
-	return !kinds.Has(stores) && (kinds.Has(plain.Lowers) || !l.conn.CommitsDurably())
+	return !kinds.Has(stores) && (kinds.Has(plain.Lowers) || !l.Conn.CommitsDurably())
 }
 
 // ranNoQuery reports whether the statements were all such as SET, BEGIN and NOTIFY, which have no expression and name no object.
@@ -54,13 +54,13 @@ func (l *link) ranNoQuery() bool {
 func (s *session) mayApply(checked bool) bool {
 	l := s.link
 	mayReset := l.work.reach.Kinds.Has(plain.Relaxes | plain.AnySetting)
-	return l.conn.Applies(s.env.settings) || l.work.reach.Kinds.Has(plain.Applies) || mayReset && l.conn.Applies(s.env.given) ||
+	return l.Conn.Applies(s.env.settings) || l.work.reach.Kinds.Has(plain.Applies) || mayReset && l.Conn.Applies(s.env.given) ||
 		!l.holds(checked) && (l.work.durable.interrupted || s.cancelled.Load()) || l.work.reach.Kinds.Has(plain.Unseen) && l.mayHideWarnings()
 }
 
 func (l *link) mayHideWarnings() bool {
 	const messages = "client_min_messages"
-	return !l.conn.Warns() || slices.Contains(l.work.reach.Settings, messages) || slices.Contains(l.work.reach.Locals, messages)
+	return !l.Conn.Warns() || slices.Contains(l.work.reach.Settings, messages) || slices.Contains(l.work.reach.Locals, messages)
 }
 
 // maySkip reports whether the statements, which have had these replies, may have skipped a row.

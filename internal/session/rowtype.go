@@ -63,14 +63,14 @@ func (s *session) askWithin(sql string, args ...string) ([][]string, error) {
 		sql = strings.ReplaceAll(sql, "$"+strconv.Itoa(i+1), sqltext.QuoteLiteral(arg))
 	}
 	err := isolate(func() error {
-		l.run(catalog.Shield()[1]) // the first is for a new transaction
-		l.run(sql)
+		l.Run(catalog.Shield()[1]) // the first is for a new transaction
+		l.Run(sql)
 		return nil
 	})
-	if err != nil || s.txn.Skipping() || l.answer.err != nil {
+	if err != nil || s.txn.Skipping() || l.Answer.Err != nil {
 		return nil, err
 	}
-	return l.answer.rows, nil
+	return l.Answer.Rows, nil
 }
 
 // keepColumns parses such a query so that it has its old result, and reports whether it could.
@@ -98,6 +98,6 @@ func (s *session) keepColumns(name []byte, st *prepared.Statement, now []wire.Fi
 	sql, edits := e.Finish()
 	defer s.asBefore(st)()
 	s.parseAgain(name, st, sql, prepared.StandIn, edits)
-	s.link.answer.fields = st.Desc.Fields
+	s.link.Answer.Fields = st.Desc.Fields
 	return true
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
@@ -18,7 +19,7 @@ import (
 // needsMark reports whether only a mark shows that the hub has heard all that the backend has sent.
 func (l *link) needsMark() bool {
 	const wakesLate = 19
-	return l.unmarked && l.conn.MayBeAtLeast(wakesLate)
+	return l.unmarked && l.Conn.MayBeAtLeast(wakesLate)
 }
 
 // noteUnmarked follows a transaction.
@@ -47,7 +48,7 @@ func (s *session) hearOut(leasing context.Context, held *pool.Lease) error {
 	if !l.needsMark() {
 		return s.listener.Sync(ctx)
 	}
-	channels, mark := setOf(s.listener.Channels()), newName()
+	channels, mark := setOf(s.listener.Channels()), relay.NewName()
 	if len(channels) == 0 {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
 
 // A client that has part of a message can only be reset, and some drivers answer a reset by sending their statement again.
@@ -30,12 +31,12 @@ func (s *session) stream(length int) error {
 }
 
 // receiveLongReport judges a long notice or error by its start. If that is then among the replies, the whole takes its place.
-func (s *session) receiveLongReport(o *op) error {
+func (s *session) receiveLongReport(o *relay.Op) error {
 	l := s.link
-	_, length, _ := l.conn.R.Header() // which has arrived
-	typ, start, err := l.conn.R.PeekReport(chunk)
+	_, length, _ := l.Conn.R.Header() // which has arrived
+	typ, start, err := l.Conn.R.PeekReport(chunk)
 	if err != nil {
-		return l.lose(err)
+		return l.Lose(err)
 	} else if err := s.handle(o, typ, start); err != nil {
 		return err
 	}
@@ -51,8 +52,8 @@ func (s *session) receiveLongReport(o *op) error {
 		}
 		rest = next
 	}
-	if err := l.conn.R.Stream(io.Discard); err != nil {
-		return l.lose(err)
+	if err := l.Conn.R.Stream(io.Discard); err != nil {
+		return l.Lose(err)
 	}
 	return nil
 }
@@ -62,19 +63,19 @@ func (s *session) streamNext(length int) error {
 	l := s.link
 	mayCommit := l.work.flight.commit != commitsNothing && l.work.reach.Kinds.Has(plain.Writes)
 	if mayCommit && length <= maxWhole {
-		if _, _, err := l.conn.R.Peek(); err != nil {
-			return l.lose(err)
+		if _, _, err := l.Conn.R.Peek(); err != nil {
+			return l.Lose(err)
 		}
 	}
 	row := wideRow{to: s}
-	err := l.conn.R.Stream(&row)
+	err := l.Conn.R.Stream(&row)
 	if err == nil {
 		return nil
 	}
-	if l.broken = err; !mayCommit || row.err != nil || row.fill() != nil {
+	if l.Broken = err; !mayCommit || row.err != nil || row.fill() != nil {
 		return errReset
 	}
-	return errBackendLost
+	return relay.ErrLost
 }
 
 // wideRow passes on one message, and follows its lengths so that it can be completed at any point.

@@ -11,7 +11,7 @@ import (
 // has no backend to hold that, so it returns just the columns that it would have then. It reports whether it could.
 func (s *session) runAsDescribed(name []byte, st *prepared.Statement, now []wire.Field) bool {
 	then := st.Desc.Fields
-	nothingRan := s.statements.IsNew(st) && s.txn.Idle() && !s.link.work.bound // or the change may be the client's own
+	nothingRan := s.statements.IsNew(st) && s.txn.Idle() && !s.link.Bound // or the change may be the client's own
 	if !nothingRan || !s.env.asciiSafe || s.isRewritten(st) || len(now) < len(then) || !prepared.SameResult(then, now[:len(then)]) {
 		return false
 	}

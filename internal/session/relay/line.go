@@ -1,0 +1,152 @@
+// Package relay is a session's line to its backend: the socket, the messages that the server has yet to answer, and
+// the node's own messages among the client's.
+//
+// Ask is the one way to put a query of the node's own and wait for its answer.
+package relay
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/lease"
+	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/txn"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+// MaxAhead bounds what is sent behind a message that the server has yet to answer. The server may stop
+// reading while it writes, so that much must fit in the sockets' buffers.
+const MaxAhead = 32 << 10
+
+var (
+	// ErrLost says that the backend is gone. Line.Broken has the cause.
+	ErrLost = errors.New("the backend is lost")
+
+	// ErrSkipped says that the client's request has failed, and that the client has its error. The server drops all until a Sync.
+	ErrSkipped = errors.New("the request has failed")
+)
+
+// Cancelled returns the server's error for a statement that its client has cancelled.
+func Cancelled() *wire.Error {
+	return wire.Errorf(wire.CodeCancelled, "canceling statement due to user request")
+}
+
+// Line stays with one backend, and serves whichever client has that. So its buffers are as many as the backends.
+type Line struct {
+	Conn *backend.Conn
+	Client
+
+	Send   []byte // queued messages that have not been written
+	Ops    pipeline.Queue[Op]
+	Answer Answer // to the node's own messages
+	Broken error  // why the backend is lost
+
+	Unnamed *prepared.Statement // what the unnamed statement is, if that is known
+	Reads   lease.Reads         // of the catalog, as of the last mark or check; empty if it needs a mark
+	Reach   *plain.State        // what the client's statements may have changed
+	Placed  func(name []byte)   // is told of each name under which the backend may get a client's statement
+
+	Bound    bool // the transaction has made a portal, or run a Query
+	Sent     bool // and that message has been written, not only queued
+	CaughtUp bool // the backend has answered part of the request, and was then idle
+
+	names []byte      // backs the ops' names
+	limit *time.Timer // closes Conn
+}
+
+// Client is the side of whoever has the backend.
+type Client struct {
+	Txn       *txn.State
+	Cancelled *atomic.Bool // a cancel has come since the request began
+	Replies   Replies
+}
+
+// Replies takes the server's replies.
+type Replies interface {
+	// ExchangeBut sends the queued messages, and takes replies until only so many are unanswered.
+	ExchangeBut(few int) error
+	// Refuse gives the client an error that a query of the node's own has met in its transaction.
+	Refuse(e *wire.Error)
+}
+
+// Exchange sends the queued messages and takes replies until all are answered.
+func (l *Line) Exchange() error { return l.Replies.ExchangeBut(0) }
+
+// CatchUp has the server answer all that is queued, without ending the transaction. It returns ErrSkipped if the request has failed.
+func (l *Line) CatchUp() error {
+	if l.Ops.Head() != nil {
+		l.Send, l.CaughtUp = wire.AppendEmpty(l.Send, wire.MsgFlush), true
+		if err := l.Exchange(); err != nil {
+			return err
+		}
+	}
+	if l.Txn.Skipping() {
+		return ErrSkipped
+	}
+	return nil
+}
+
+// MakeRoom catches up if so many more bytes could block while the server writes.
+func (l *Line) MakeRoom(size int) error {
+	if len(l.Send)+size > MaxAhead && l.AwaitsRows() {
+		return l.CatchUp()
+	}
+	return nil
+}
+
+// AwaitsRows reports whether the replies to the queued messages could be long.
+func (l *Line) AwaitsRows() bool {
+	const few = 16
+	for i, o := range l.Ops.Pending() {
+		if i == few || o.Kind == wire.MsgDescribe || o.Kind == wire.MsgExecute && !o.Hidden {
+			return true
+		}
+	}
+	return false
+}
+
+// IgnoreSkip returns nil in place of ErrSkipped.
+func IgnoreSkip(err error) error {
+	if errors.Is(err, ErrSkipped) {
+		return nil
+	}
+	return err
+}
+
+// Lose notes why the backend is lost, unless that is known, and returns ErrLost.
+func (l *Line) Lose(cause error) error {
+	if l.Broken == nil {
+		l.Broken = cause
+	}
+	return ErrLost
+}
+
+// Write leaves a failure for the next exchange to report.
+func (l *Line) Write(p []byte) {
+	if l.Broken == nil {
+		l.Sent, l.Broken = l.Bound, l.Conn.Write(p)
+	}
+}
+
+// StopIdleTimer comes before a wait that holds back the client's statement. Any message stops the server's idle timeouts until it is next ready.
+func (l *Line) StopIdleTimer() {
+	if l.Broken == nil {
+		l.Broken = l.Conn.Write(wire.AppendEmpty(nil, wire.MsgFlush))
+	}
+}
+
+// Keep copies a name out of the client's buffer, for as long as the ops live.
+func (l *Line) Keep(name []byte) []byte {
+	l.names = append(l.names, name...)
+	return l.names[len(l.names)-len(name):]
+}
+
+// Clear frees the ops, all of which have been answered.
+func (l *Line) Clear() {
+	l.Ops.Clear()
+	l.names = l.names[:0]
+}
