@@ -21,3 +21,14 @@ A model that read the fix found that it first pinned too many: superusers, to wh
 
 **Also open,** both found by that model and seen too late for an attempt. `hang-listener-pinned-for-a-full-limit-shuts-out-the-next` comes from the second fix: a limit that was full for a moment pins a listener, and the next one's shared backend takes the last place.
 That fix stays, since the old bug ended sessions that had committed. `hang-listeners-on-two-nodes-fill-a-limit-of-two` is older. Left to try for both: a lone `LISTEN` that would take a limit's last place pins too.
+
+**One rule in place of those was built, and lost** ([patch](../listeners-pin-under-small-limits.patch)): under any limit below 8 a listener pins, and the wait for the limit's refusal goes. On PostgreSQL 18:
+
+| Step | Outcome |
+|---|---|
+| Always pin below 8 | The crowd and the pinned listener are right. On two nodes the second login gets 53300, since the first node keeps its trial's backend idle beside the pin. Four listeners and a writer under a limit of three, who shared two backends, are refused |
+| And a session takes over that idle backend | Two nodes are right |
+| And a lone `LISTEN` stays shared while the clients outnumber the limit | Not run. It could spare the four and the writer only if all connect before any listens |
+| Eight transactions that listen under a limit of 8, and commit together | Sessions are ended after their commit. Today they are right, as directly |
+
+So the wait would have to stay for larger limits, and the rule deletes nothing. It would trade three clear errors under limits of two and three for refusing workers that share such a limit today.
