@@ -7,7 +7,7 @@ five functions and three files of `session`, and ten lines set one flag `unfit` 
 
 One of those files made a backend read a domain's checks under a role that lacks the right to their functions, so that it kept the calls and tested the right at each use.
 That failed where a SQL function stood between the check and the restricted one, or where a role had only some of the rights. A role then stored one transaction past the check:
-`leak-domain-check-lends-a-right-for-one-transaction` shows it in all six of its variants on 66b5a6c3.
+`leak-domain-check-lends-a-right-for-one-transaction` shows it in all six of its variants with a local role on 66b5a6c3.
 
 ## Options
 
@@ -37,11 +37,7 @@ Where a transaction changes its role or settings too late for another backend, t
 ## Wrong guesses
 
 - Recording every use of a right as lending it. A login whose only role may just read would then lose a backend at each transaction. A use counts only if the role is not known to lack the right.
-- Asking about the login's role for a `SECURITY DEFINER` function's variables. The server tests those for the owner. Such a use lends the right, and needs none.
-
-## Left
-
-The owner of a `SECURITY DEFINER` function is not asked about, so one that lacks a right may pass a check that another role has had inlined.
+- Asking about the login's role for a `SECURITY DEFINER` function's variables. The server tests those for the owner, so the proof names that role with the right.
 
 ## Tests
 

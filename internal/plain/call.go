@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -48,8 +49,8 @@ func (w *walk) call(key catalog.Key, u use, args []argument, t *trigger) {
 const unseenWork = RunsCode | Writes | Draws | DrawsAny | SkipsWithin | Notifies | varies
 
 func (w *walk) function(f *function, args []argument, t *trigger) {
-	outer, under := w.where, w.under
-	defer func() { w.where, w.under = outer, under }()
+	outer, under, definer := w.where, w.under, w.definer
+	defer func() { w.where, w.under, w.definer = outer, under, definer }()
 	if (f.body != nil || f.Tree != "") && (under&adjusting != 0 || under&borrowing != 0 && f.Definer == "") { // another caller may meet its plans
 		w.Kinds |= Plans
 	}
@@ -68,8 +69,9 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 	}
 	if w.inDomain() && f.Restricted && f.Language != "c" {
 		w.Kinds |= KeepsRight
-		include(&w.rights, Right{f.OID, true, under&borrowing != 0})
+		include(&w.rights, Right{f.OID, true, w.roleUnder(under)})
 	}
+	w.definer = cmp.Or(f.Definer, definer)
 	if w.inDomain() && f.body != nil && !isKnownExtension(f.Extension) && slices.ContainsFunc(f.Types, isOwn) { // the path decides on such a type's operators
 		w.Kinds |= KeepsStyle
 	}

@@ -3,6 +3,7 @@ package residue
 import (
 	"encoding/hex"
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,11 +16,8 @@ import (
 // it puts into a domain's check. A role that has one thus lends it to all later roles on that backend. So the server is asked
 // about each role, and a backend that has tested a right serves no other client's role that lacks it.
 
-// These stand among a Use's Roles for one whose name is not known. So does plain.Unknown, about which nobody can be asked.
-const (
-	CurrentRole = "\x00current" // that which the transaction has by now
-	otherRole   = "\x00other"   // that of a Borrowed right
-)
+// CurrentRole stands among a Use's Roles for that which the transaction has by now. Nobody can be asked about plain.Unknown.
+const CurrentRole = "\x00current"
 
 // rights is what is known of those on one backend.
 type rights struct {
@@ -41,12 +39,32 @@ type standing struct {
 	used  users // who may have had it tested
 }
 
-func (r *rights) note(u *Use) {
-	for _, right := range u.Statement.Rights {
-		under := u.Roles
-		if right.Borrowed {
-			right.Borrowed, under = false, []string{otherRole}
+// split returns a right without its Role, and the roles for which the statement has it tested.
+func (u *Use) split(right plain.Right) (plain.Right, []string) {
+	roles := u.Roles
+	if right.Role != "" {
+		roles = []string{right.Role}
+	}
+	return plain.Right{OID: right.OID, Function: right.Function}, roles
+}
+
+// needs yields each of some rights with each role for which it must hold.
+func (u *Use) needs(needed []plain.Right) iter.Seq[grant] {
+	return func(yield func(grant) bool) {
+		for _, given := range needed {
+			right, roles := u.split(given)
+			for _, role := range roles {
+				if !yield(grant{role, right}) {
+					return
+				}
+			}
 		}
+	}
+}
+
+func (r *rights) note(u *Use) {
+	for _, given := range u.Statement.Rights {
+		right, under := u.split(given)
 		if !slices.Contains(r.all, right) {
 			if r.all = append(r.all, right); right.Function {
 				r.functions = append(r.functions, right)
@@ -69,15 +87,13 @@ func (r *rights) set(g grant, s standing) {
 
 // objection looks for a right that another client may have passed the test of, and that one of a Use's roles is not known to have.
 func (r *rights) objection(u *Use, needed []plain.Right) (why Reason) {
-	for _, right := range needed {
-		for _, role := range u.Roles {
-			switch s := r.known[grant{role, right}]; {
-			case !r.lenders[right].others(u.Client):
-			case s.asked < u.oldestAnswer(role):
-				why = UnknownRight
-			case s.lacks:
-				return Right
-			}
+	for g := range u.needs(needed) {
+		switch s := r.known[g]; {
+		case !r.lenders[g.right].others(u.Client):
+		case s.asked < u.oldestAnswer(g.role):
+			why = UnknownRight
+		case s.lacks:
+			return Right
 		}
 	}
 	return why
@@ -109,28 +125,36 @@ func (b *Backend) Question(u *Use, starts bool) *Question {
 	if starts && len(u.Statement.Rights) > 0 && u.Client.callsNew(u.Statement) {
 		since = u.Now
 	}
-	due := func(right plain.Right) bool {
-		concerns := !right.Borrowed && (b.spoiled == None || r.lenders[right].others(u.Client))
-		return concerns && slices.ContainsFunc(u.Roles, func(role string) bool {
-			return role != plain.Unknown && r.known[grant{role, right}].asked < max(since, u.oldestAnswer(role))
-		})
+	q := Question{asked: u.Now}
+	add := func(needed []plain.Right) {
+		for g := range u.needs(needed) {
+			concerns := g.role != plain.Unknown && (b.spoiled == None || r.lenders[g.right].others(u.Client))
+			if concerns && r.known[g].asked < max(since, u.oldestAnswer(g.role)) {
+				q.add(g)
+			}
+		}
 	}
-	if !slices.ContainsFunc(u.Statement.Rights, due) && (!starts || !slices.ContainsFunc(r.all, due)) {
+	if add(u.Statement.Rights); starts {
+		add(r.all)
+	}
+	if q.roles == nil {
 		return nil
 	}
-	q := &Question{rights: slices.Clone(r.all), asked: u.Now}
-	for _, right := range u.Statement.Rights {
-		if !right.Borrowed && !slices.Contains(q.rights, right) {
-			q.rights = append(q.rights, right)
-		}
-	}
-	q.roles = slices.DeleteFunc(slices.Clone(u.Roles), func(role string) bool { return role == plain.Unknown })
 	for g, s := range r.known { // one that has used a right in vain may have been given it since
-		if s.used != nobody && s.lacks && g.role != CurrentRole && !slices.Contains(q.roles, g.role) {
-			q.roles = append(q.roles, g.role)
+		if s.used != nobody && s.lacks && g.role != CurrentRole {
+			q.add(g)
 		}
 	}
-	return q
+	return new(q)
+}
+
+func (q *Question) add(g grant) {
+	if !slices.Contains(q.roles, g.role) {
+		q.roles = append(q.roles, g.role)
+	}
+	if !slices.Contains(q.rights, g.right) {
+		q.rights = append(q.rights, g.right)
+	}
 }
 
 // lackingSQL takes rows of roles, and rows of rights. It returns the places of each role and right that it lacks, and one row more.
