@@ -87,7 +87,7 @@ func (cmd *explainCommand) explain() (merge.Explanation, error) {
 	leave := p.pool.Join(own, new(pool.Told), func() {})
 	defer leave()
 	x, err := p.engine.Explain(ctx, backend.Login{Database: own.Database, User: own.User}, cmd.settings(), cmd.Statement)
-	if roles := cmd.Session.OwnBackend; cmd.Session.GivesOwnBackend(own.User) {
+	if roles := cmd.Session.OwnBackendRoles(); cmd.Session.GivesOwnBackend(own.User) {
 		x.Causes = append(x.Causes, &plan.Refusal{
 			Reason: fmt.Sprintf("own-backend gives each client of role %q a backend of its own", own.User), Hint: "Write as a role that is not in own-backend.",
 		})

@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
@@ -15,9 +16,17 @@ import (
 // AllRoles stands for every role in Config.OwnBackend.
 const AllRoles = "*"
 
+// OwnBackendRoles returns those in own-backend, without the spaces that a list such as "a, b" has.
+func (c Config) OwnBackendRoles() (roles []string) {
+	for _, role := range c.OwnBackend {
+		roles = append(roles, strings.TrimSpace(role))
+	}
+	return roles
+}
+
 // GivesOwnBackend reports whether the clients that log in as a role each get a backend.
 func (c Config) GivesOwnBackend(role string) bool {
-	return slices.Contains(c.OwnBackend, role) || slices.Contains(c.OwnBackend, AllRoles)
+	return slices.ContainsFunc(c.OwnBackendRoles(), func(listed string) bool { return listed == role || listed == AllRoles })
 }
 
 func (s *session) hasOwnBackend() bool { return s.holds&carry.OwnBackend != 0 }

@@ -105,7 +105,7 @@ func TestCheckAndExplainKnowOwnBackend(t *testing.T) {
 		const noFsync = 1
 		wantRun(t, run("check", "alone", "--own-backend=alone,Sharer"), noFsync, `no role named "Sharer"`, "takes 14 such clients")
 		wantRun(t, run("check", "alone", "--own-backend=*"), noFsync, "no write merges")
-		wantRun(t, run("explain", "alone", "--own-backend=alone", insertEvent), 2, "Not merged", "own-backend")
+		wantRun(t, run("explain", "alone", "--own-backend=other, alone", insertEvent), 2, "Not merged", "own-backend")
 		wantRun(t, run("explain", "sharer", "--own-backend=alone", insertEvent), 0, "Merged", "own-backend: alone")
 	})
 }

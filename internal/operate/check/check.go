@@ -79,7 +79,7 @@ func oneUpstream(ctx context.Context, cfg *config.Config, nodes int, log *slog.L
 		findings = append(findings, db.durability(), db.checkpoints(), db.failover())
 	}
 	findings = append(findings, db.budget(nodes, cfg.Pool.MaxBackends))
-	findings = append(findings, ownBackends(ctx, upstream, cfg.Session.OwnBackend, cmp.Or(cfg.Pool.MaxBackends, share.OfEach(db.Connections, nodes)))...)
+	findings = append(findings, ownBackends(ctx, upstream, cfg.Session.OwnBackendRoles(), cmp.Or(cfg.Pool.MaxBackends, share.OfEach(db.Connections, nodes)))...)
 	findings = append(findings, db.routes(cfg.Auth.Databases)...)
 	return append(findings, eachDatabase(ctx, upstream, cfg.Session.PlainFunctions)...)
 }
