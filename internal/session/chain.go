@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/farewell"
 	"github.com/pgcarpool/pgcarpool/internal/session/txn"
 )
 
@@ -32,7 +33,7 @@ func (s *session) unchain() {
 	}
 	modes, err := s.ask(unchainSQL)
 	for began := time.Now(); err != nil; time.Sleep(time.Millisecond) { // as by a cancel that was too late for the client's
-		if l.Broken != nil || time.Since(began) > lastWords {
+		if l.Broken != nil || time.Since(began) > farewell.LastWords {
 			_ = l.Lose(err)
 			s.txn.Mend()
 			return

@@ -3,6 +3,8 @@ package session
 import (
 	"testing"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 )
 
 // A cancel may come after a request has been read and before it waits, at a pause's gate for one.
@@ -13,7 +15,7 @@ func TestCancelEndsAWaitThatBeginsAfterIt(t *testing.T) {
 		ctx, stop := s.patience(timeout)
 		if ctx.Err() == nil {
 			t.Errorf("with a timeout of %v, the wait of a cancelled request goes on", timeout)
-		} else if got, want := waitError(ctx, ctx.Err()), errCancelled(); got.Message != want.Message {
+		} else if got, want := waitError(ctx, ctx.Err()), sqlerr.Cancelled(); got.Message != want.Message {
 			t.Errorf("with a timeout of %v: got %v, want %v", timeout, got, want)
 		}
 		stop()

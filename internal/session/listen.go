@@ -8,6 +8,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 )
 
 // A session listens through the hub. It answers a plain LISTEN or UNLISTEN itself, and leaves all others to a backend.
@@ -67,7 +68,7 @@ func (s *session) catchUpNotifications() (refusal *wire.Error, err error) {
 	defer s.setState(Active)
 	ctx := s.waitContext()
 	if s.cancelled.Load() {
-		return errCancelled(), nil
+		return sqlerr.Cancelled(), nil
 	}
 	if err = s.listener.Sync(ctx); err == nil {
 		err = s.deliverNotifications(ctx)

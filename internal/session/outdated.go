@@ -15,6 +15,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
+	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 )
 
 // The server reads a statement's literals anew, under the present settings, once its plan has ended. It may do so at any use,
@@ -50,7 +51,7 @@ func (s *session) askIfFree(sql string, args ...string) ([][]string, error) {
 	s.link.StopIdleTimer()
 	rows, err := s.aside()(sql, args...)
 	if s.cancelled.Load() { // it may have met an idle backend
-		s.link.Fail(errCancelled())
+		s.link.Fail(sqlerr.Cancelled())
 	}
 	return rows, err
 }

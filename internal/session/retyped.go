@@ -5,6 +5,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
+	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -22,14 +23,14 @@ func (l *link) failRetyped() {
 	l.Parse(nil, []byte(retypedSQL), nil, relay.Hidden()) // a named one would stay, since the server skips all behind its error
 	l.Run(secondPathSQL)
 	l.Describe(wire.KindStatement, nil, relay.Hidden())
-	l.Fail(errResultChanged()) // for a role that may not use information_schema
+	l.Fail(sqlerr.ResultChanged()) // for a role that may not use information_schema
 }
 
 // askRetyped returns that error to a session that has no backend.
 func (s *session) askRetyped() *wire.Error {
 	ctx, cancel := context.WithTimeout(s.waitContext(), asideTimeout)
 	defer cancel()
-	e := errResultChanged() // if none can be had
+	e := sqlerr.ResultChanged() // if none can be had
 	_ = s.m.pool.WithLogin(ctx, s.client.Login, func(ctx context.Context, conn *backend.Conn) error {
 		_, err := conn.Script(ctx, firstPathSQL+"; PREPARE pgcarpool_retyped AS "+retypedSQL+"; "+secondPathSQL+"; EXECUTE pgcarpool_retyped")
 		if wire.HasCode(err, e.Code) {

@@ -7,6 +7,8 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/request"
+	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 )
 
 // A server never refuses a SAVEPOINT, and psycopg cannot go on after one that fails. So those ahead of a transaction's
@@ -23,14 +25,14 @@ func (s *session) nests(st *prepared.Statement) bool {
 // answerSavepoint answers the current request if it is such a statement, in a transaction that has no backend.
 func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 	r, match := &s.current, savepointCommand.FindSubmatch(st.SQL)
-	if !s.nests(st) || match == nil && !s.txn.Rewound() || !r.runs() || r.binds && len(s.bind.Portal) > 0 || len(st.Declared) > 0 || !s.bindFits(r, noResult) {
+	if !s.nests(st) || match == nil && !s.txn.Rewound() || !r.Runs() || r.Binds && len(s.bind.Portal) > 0 || len(st.Declared) > 0 || !s.bindFits(r, request.NoResult) {
 		return false
 	}
 	if match == nil {
 		if s.link != nil && !s.deallocateAtRest() {
 			return false
 		}
-		s.acknowledge(r, st, noResult)
+		s.acknowledge(r, st, request.NoResult)
 		s.runBuiltin(r, &classify.Command{Verb: classify.DeallocateAll})
 		return true
 	}
@@ -46,9 +48,9 @@ func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
 	if !done {
 		return false
 	}
-	s.txn.SetPortal(r.binds)
-	s.acknowledge(r, st, noResult)
-	s.appendResult(r, nil, nil, tag)
+	s.txn.SetPortal(r.Binds)
+	s.acknowledge(r, st, request.NoResult)
+	s.out = r.AppendResult(s.out, nil, nil, tag)
 	return true
 }
 
@@ -68,8 +70,6 @@ func (s *session) finishSavepoint() error {
 	return err
 }
 
-const codeNoSavepoint = "3B001"
-
 // lacksSavepoint returns the server's error if a transaction that has failed without a backend is rolled back to one that it has not made.
 func (s *session) lacksSavepoint(n need) *wire.Error {
 	if n.first == nil || !n.runs {
@@ -79,5 +79,5 @@ func (s *session) lacksSavepoint(n need) *wire.Error {
 	if match == nil || s.txn.HasSavepoint(string(match[2])) {
 		return nil
 	}
-	return serverError("ERROR", codeNoSavepoint, "savepoint "+string(match[2])+" does not exist", "xact.c", "RollbackToSavepoint")
+	return sqlerr.NoSavepoint(string(match[2]))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/ending"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
 
@@ -73,7 +74,7 @@ func (s *session) streamNext(length int) error {
 		return nil
 	}
 	if l.Broken = err; !mayCommit || row.err != nil || row.fill() != nil {
-		return errReset
+		return ending.ErrReset
 	}
 	return relay.ErrLost
 }

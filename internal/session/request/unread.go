@@ -1,0 +1,54 @@
+package request
+
+import (
+	"bytes"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+)
+
+// Unread is input that has arrived and has not been served. It starts with a message, and may end within one.
+type Unread []byte
+
+// Starts reports whether the next message is known to be of the given type.
+func (u Unread) Starts(typ byte) bool { return len(u) > 0 && u[0] == typ }
+
+// Binds reports whether the next message has arrived whole, and is a Bind of the named statement.
+func (u Unread) Binds(statement []byte) bool {
+	typ, body, _, whole := wire.Cut(u)
+	return whole && typ == wire.MsgBind && bytes.Equal(secondString(body), statement)
+}
+
+// FirstBind decodes the first Bind ahead of the next Sync, and reports whether one has arrived.
+func (u Unread) FirstBind(bind *wire.Bind) bool {
+	for typ, body, rest, whole := wire.Cut(u); whole && typ != wire.MsgSync; typ, body, rest, whole = wire.Cut(rest) {
+		if typ == wire.MsgBind && bind.Decode(body) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// LastSQL returns the last text, or else that of the first statement which is bound, as sqlOf gives it. The message
+// need not be whole, and other bytes may follow the text.
+func (u Unread) LastSQL(sqlOf func(statement []byte) []byte) (sql []byte) {
+	for rest, whole := []byte(u), true; whole && len(rest) > wire.HeaderLen; _, _, rest, whole = wire.Cut(rest) {
+		switch body := rest[wire.HeaderLen:]; {
+		case rest[0] == wire.MsgQuery:
+			sql = body
+		case rest[0] == wire.MsgParse:
+			_, sql, _ = bytes.Cut(body, []byte{0})
+		case rest[0] == wire.MsgBind && sql == nil:
+			sql = sqlOf(secondString(body))
+		}
+	}
+	return sql
+}
+
+// IsSimple reports whether a message is a whole request, which needs no Sync.
+func IsSimple(typ byte) bool { return typ == wire.MsgQuery || typ == wire.MsgFunctionCall }
+
+func secondString(body []byte) []byte {
+	_, rest, _ := bytes.Cut(body, []byte{0})
+	second, _, _ := bytes.Cut(rest, []byte{0})
+	return second
+}
