@@ -67,7 +67,7 @@ func (s *session) noteAdmitted(st *prepared.Statement) error {
 	switch l.work.durable.onlyRead = false; {
 	case !l.nothingCommits():
 	case commits && !l.work.flight.executed && barrier.MarksMatter(l.Conn) && (!l.proved(true) || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.Conn)): // a check may fail
-		l.work.durable.ticket = s.m.barrier.FreshTicketFor(s.waitContext(), l.Conn)
+		l.work.durable.ticket = s.m.barrier.FreshTicketFor(s.signals.Context(), l.Conn)
 		return s.hearBackend()
 	default:
 		l.work.durable.ticket = barrier.TicketFor(l.Conn)
@@ -215,7 +215,7 @@ func (s *session) secure(checked bool) error {
 func (s *session) awaitBarrier(checked bool) error {
 	l := s.link
 	// The client's own cancel has come too late for what is committed. Anybody else's is meant to end the wait.
-	if l.work.durable.interrupted && (!s.cancelled.Load() || l.Broken != nil) {
+	if l.work.durable.interrupted && (!s.signals.Cancelled() || l.Broken != nil) {
 		return errUnreplicated
 	}
 	spared := func() bool {
@@ -227,8 +227,8 @@ func (s *session) awaitBarrier(checked bool) error {
 	doubt := barrier.Doubt{Ticket: l.work.durable.ticket, Spared: spared, Read: read, OnDisk: l.onDisk(checked) && !l.work.durable.interrupted && !l.maySkip(l.work.durable.committed)}
 	doubt.Applies = s.mayApply(checked)
 	for {
-		ctx := s.waitContext()
-		if s.ctx.Err() != nil || s.aborted.Load() || s.killed.Load() {
+		ctx := s.signals.Context()
+		if s.ctx.Err() != nil || s.signals.Aborted.Load() || s.signals.Killed.Load() {
 			return context.Canceled
 		}
 		switch err := s.m.barrier.Secure(ctx, l.Conn, doubt); {
@@ -267,7 +267,7 @@ func (s *session) beforeCommit() error {
 	if err := s.catchUp(); err != nil || s.txn.Skipping() {
 		return err
 	}
-	l.work.durable.onlyRead = l.work.durable.split == 0 && l.work.durable.open&declared == 0 && s.m.barrier.OnlyReads(s.waitContext(), l.Conn)
+	l.work.durable.onlyRead = l.work.durable.split == 0 && l.work.durable.open&declared == 0 && s.m.barrier.OnlyReads(s.signals.Context(), l.Conn)
 	return s.hearBackend()
 }
 

@@ -46,7 +46,7 @@ func (s *session) settleDoubt() {
 
 // proveAgain keeps asking while the server is down, for as long as a request may wait for a backend.
 func (s *session) proveAgain(d doubt) (now []*plain.Verdict, err error) {
-	ctx, deadline := s.waitContext(), time.Now().Add(s.m.pool.Patience(pool.Session))
+	ctx, deadline := s.signals.Context(), time.Now().Add(s.m.pool.Patience(pool.Session))
 	for ; ; time.Sleep(pause) {
 		now = slices.Clone(d.verdicts)
 		_, err = s.refresh(s.asideFor(time.Until(deadline)), d.since, now)

@@ -38,7 +38,7 @@ func (s *session) endForDrain() error {
 func (s *session) farewell() *farewell.Client {
 	return &farewell.Client{
 		Client: s.client, Socket: s.socket, In: &s.in, Pace: &s.pace, Tidier: s.tidy(),
-		StallTimeout: s.m.cfg.ClientStallTimeout, LeaveBy: &s.m.leaveBy, Killed: &s.killed, Woken: &s.woken,
+		StallTimeout: s.m.cfg.ClientStallTimeout, LeaveBy: &s.m.leaveBy, Signals: &s.signals,
 	}
 }
 
@@ -79,9 +79,7 @@ func (s *session) letGo() {
 		s.listener.Close()
 		s.listener = nil
 	}
-	if s.stopWait != nil {
-		s.stopWait()
-	}
+	s.signals.Close()
 }
 
 // endRequest ends the current request with e, unless it has had its error, and then the session. Only a request that would

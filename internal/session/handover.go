@@ -116,7 +116,7 @@ func (s *session) leaveToHub() error {
 	if _, err := s.ask("UNLISTEN *"); err != nil {
 		return err
 	}
-	ctx := s.waitContext() // after a cancel, others' notifications only come later
+	ctx := s.signals.Context() // after a cancel, others' notifications only come later
 	if s.link.mayHaveNotified() {
 		ctx = s.ctx // its own must come within the lease
 	}

@@ -34,7 +34,7 @@ func (s *session) listenToAll(commands []classify.Command) *wire.Error {
 	for i := range commands {
 		channels[i] = commands[i].Name.String()
 	}
-	ctx, stop := s.patience(s.env.statementTimeout)
+	ctx, stop := s.signals.Patience(s.env.statementTimeout)
 	defer stop()
 	return s.listen(ctx, channels)
 }
@@ -66,8 +66,8 @@ func (s *session) catchUpNotifications() (refusal *wire.Error, err error) {
 	}
 	s.setState(Waiting)
 	defer s.setState(Active)
-	ctx := s.waitContext()
-	if s.cancelled.Load() {
+	ctx := s.signals.Context()
+	if s.signals.Cancelled() {
 		return sqlerr.Cancelled(), nil
 	}
 	if err = s.listener.Sync(ctx); err == nil {
@@ -81,7 +81,7 @@ func (s *session) catchUpNotifications() (refusal *wire.Error, err error) {
 
 // takeNotifications is for a client outside a transaction. What an interrupted wait leaves comes later.
 func (s *session) takeNotifications() error {
-	ctx := s.waitContext()
+	ctx := s.signals.Context()
 	if err := s.deliverNotifications(ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}

@@ -50,7 +50,7 @@ func (s *session) askIfFree(sql string, args ...string) ([][]string, error) {
 	}
 	s.link.StopIdleTimer()
 	rows, err := s.aside()(sql, args...)
-	if s.cancelled.Load() { // it may have met an idle backend
+	if s.signals.Cancelled() { // it may have met an idle backend
 		s.link.Fail(sqlerr.Cancelled())
 	}
 	return rows, err

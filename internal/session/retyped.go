@@ -28,7 +28,7 @@ func (l *link) failRetyped() {
 
 // askRetyped returns that error to a session that has no backend.
 func (s *session) askRetyped() *wire.Error {
-	ctx, cancel := context.WithTimeout(s.waitContext(), asideTimeout)
+	ctx, cancel := context.WithTimeout(s.signals.Context(), asideTimeout)
 	defer cancel()
 	e := sqlerr.ResultChanged() // if none can be had
 	_ = s.m.pool.WithLogin(ctx, s.client.Login, func(ctx context.Context, conn *backend.Conn) error {

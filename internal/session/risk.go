@@ -55,7 +55,7 @@ func (s *session) mayApply(checked bool) bool {
 	l := s.link
 	mayReset := l.work.reach.Kinds.Has(plain.Relaxes | plain.AnySetting)
 	return l.Conn.Applies(s.env.settings) || l.work.reach.Kinds.Has(plain.Applies) || mayReset && l.Conn.Applies(s.env.given) ||
-		!l.holds(checked) && (l.work.durable.interrupted || s.cancelled.Load()) || l.work.reach.Kinds.Has(plain.Unseen) && l.mayHideWarnings()
+		!l.holds(checked) && (l.work.durable.interrupted || s.signals.Cancelled()) || l.work.reach.Kinds.Has(plain.Unseen) && l.mayHideWarnings()
 }
 
 func (l *link) mayHideWarnings() bool {

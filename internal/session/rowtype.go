@@ -43,7 +43,7 @@ func (s *session) oldNames(st *prepared.Statement, q *sqltext.StarQuery, now []w
 	words, _ := json.Marshal(q)
 	for _, ask := range asks {
 		rows, _ := ask(prepared.RowTypesSQL, hex.EncodeToString(words), fmt.Sprint(time.Duration(plain.Now()-st.At).Seconds())) // without them it fails
-		if names = prepared.OldNames(st.Desc.Fields, now, rows); names != nil || s.txn.Skipping() || s.cancelled.Load() {
+		if names = prepared.OldNames(st.Desc.Fields, now, rows); names != nil || s.txn.Skipping() || s.signals.Cancelled() {
 			break
 		}
 	}

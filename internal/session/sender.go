@@ -43,7 +43,7 @@ func (s *session) hearOut(leasing context.Context, held *pool.Lease) error {
 	if s.listener == nil {
 		return nil
 	}
-	ctx, stop := s.patience(0)
+	ctx, stop := s.signals.Patience(0)
 	defer stop()
 	if !l.needsMark() {
 		return s.listener.Sync(ctx)

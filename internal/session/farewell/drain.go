@@ -83,7 +83,7 @@ func (c *Client) Drain(send func([]byte) error, opens func(typ byte, body []byte
 
 // mayLinger reports whether a close should wait for a balancer. Two drivers use a connection until it is closed.
 func (c *Client) mayLinger() bool {
-	return c.Balanced && !c.Asyncpg && !c.PostgresJS && !c.Killed.Load()
+	return c.Balanced && !c.Asyncpg && !c.PostgresJS && !c.Signals.Killed.Load()
 }
 
 // closeBy returns when to close on a client that has had its last message, and stays silent.
@@ -98,19 +98,19 @@ func (c *Client) closeBy(cause error) time.Time {
 // nextBy waits for the client's next message until the given time, or until the drain must end.
 func (c *Client) nextBy(until time.Time) (typ byte, body []byte, err error) {
 	for {
-		c.Woken.Store(false)
+		c.Signals.Woken.Store(false)
 		deadline := *c.LeaveBy.Load()
-		if !time.Now().Before(deadline) || c.Killed.Load() {
+		if !time.Now().Before(deadline) || c.Signals.Killed.Load() {
 			return 0, nil, os.ErrDeadlineExceeded
 		}
 		if until = later(until, time.Now().Add(leastWait)); until.Before(deadline) {
 			deadline = until
 		}
 		c.Raw.SetReadDeadline(deadline)
-		if c.Woken.Load() {
+		if c.Signals.Woken.Load() {
 			continue
 		}
-		if typ, body, err = c.In.Next(); !errors.Is(err, os.ErrDeadlineExceeded) || !c.Woken.Load() {
+		if typ, body, err = c.In.Next(); !errors.Is(err, os.ErrDeadlineExceeded) || !c.Signals.Woken.Load() {
 			return typ, body, err
 		}
 	}

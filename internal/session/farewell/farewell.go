@@ -13,6 +13,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/front/dock"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/ending"
+	"github.com/pgcarpool/pgcarpool/internal/session/interrupt"
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 )
 
@@ -38,8 +39,7 @@ type Client struct {
 
 	StallTimeout time.Duration
 	LeaveBy      *atomic.Pointer[time.Time] // set by a drain: when sessions stop waiting for their clients
-	Killed       *atomic.Bool
-	Woken        *atomic.Bool // a read has been interrupted
+	Signals      *interrupt.Signals
 }
 
 // Close sends the last replies, and says goodbye in the way that the cause calls for. unasked says that the client is
@@ -85,7 +85,7 @@ func (c *Client) letRead() {
 // eyes, its next statement meets a plain close: a FATAL error would fail one more on postgres.js 3 and Sequelize.
 func (c *Client) part(out []byte, cause error, prompt bool) error {
 	patience := Parting
-	if !c.Killed.Load() { // it may be behind with replies that it is owed
+	if !c.Signals.Killed.Load() { // it may be behind with replies that it is owed
 		patience = max(LastWords, c.StallTimeout)
 	}
 	c.Raw.SetWriteDeadline(time.Now().Add(patience))
@@ -143,7 +143,7 @@ func (c *Client) awaitDelivery(owed bool) {
 	for left, since := 0, time.Now(); time.Since(since) < c.StallTimeout; {
 		_, err := io.Copy(io.Discard, c.Raw)
 		unsent := c.Socket.Undelivered()
-		if !errors.Is(err, os.ErrDeadlineExceeded) || !owed || unsent == 0 || c.Killed.Load() {
+		if !errors.Is(err, os.ErrDeadlineExceeded) || !owed || unsent == 0 || c.Signals.Killed.Load() {
 			return
 		}
 		if unsent != left {

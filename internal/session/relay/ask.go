@@ -8,6 +8,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
+	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -85,8 +86,8 @@ func (l *Line) Ask(q Query) ([][]string, error) {
 	rows, err := l.insist(&q)
 	if e, refused := wire.Refusal(err); refused {
 		l.Fail(e)
-	} else if err == nil && l.Cancelled.Load() {
-		l.Fail(Cancelled())
+	} else if err == nil && l.Signals.Cancelled() {
+		l.Fail(sqlerr.Cancelled())
 	} else {
 		return rows, err
 	}

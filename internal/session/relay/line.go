@@ -6,11 +6,11 @@ package relay
 
 import (
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/interrupt"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
@@ -29,11 +29,6 @@ var (
 	// ErrSkipped says that the client's request has failed, and that the client has its error. The server drops all until a Sync.
 	ErrSkipped = errors.New("the request has failed")
 )
-
-// Cancelled returns the server's error for a statement that its client has cancelled.
-func Cancelled() *wire.Error {
-	return wire.Errorf(wire.CodeCancelled, "canceling statement due to user request")
-}
 
 // Line stays with one backend, and serves whichever client has that. So its buffers are as many as the backends.
 type Line struct {
@@ -60,9 +55,9 @@ type Line struct {
 
 // Client is the side of whoever has the backend.
 type Client struct {
-	Txn       *txn.State
-	Cancelled *atomic.Bool // a cancel has come since the request began
-	Replies   Replies
+	Txn     *txn.State
+	Signals *interrupt.Signals
+	Replies Replies
 }
 
 // Replies takes the server's replies.
