@@ -63,19 +63,32 @@ For a pause, the direct clients' link is held.
 | | Server stopped | 96 | 0 | 0 |
 | Guarded upsert | Table locked | 0 | 10 | 0 |
 | | Standby stalls | 0 | 13 | 0 |
-| | Pause | 20 | 0 | 0 |
-| | Server stopped | 19 | 0 | 1 |
-| The insert in a transaction | Table locked | 0 | 73 | 1 (82) |
-| | Standby stalls | 0 | 71 | 1 (81) |
+| | Pause | 12 | 0 | 0 |
+| | Server stopped | 18 | 0 | 0 |
+| The insert in a transaction | Table locked | 0 | 73 | 2 (82) |
+| | Standby stalls | 0 | 71 | 0 (82) |
 | | Pause | 95 | 86 | 0 (99) |
-| A trigger puts `clock_timestamp()` in the key | Table locked | 93 | 7 | 9 (86) |
+| A trigger puts `clock_timestamp()` in the key | Table locked | 95 | 7 | 9 (84) |
 | | Standby stalls | 0 | 0 | 0 (87) |
-| | Pause | 87 | 0 | 0 (99) |
+| | Pause | 91 | 0 | 0 (99) |
+| `INSERT .. SELECT` under the key | Standby stalls | 0 | 77 | 31 (50) |
 
-- A flush that is sent to a stopped server gets a late time, so one device was stale. Direct clients fare far worse under that fault, so nothing was built for it.
-- The transactions that were still skipped had delays within 10 ms of their rival's, which is the key's whole grain here.
+- Two transactions were still skipped. A hold of up to 10 ms is not looked at, and that is the key's whole grain here.
 - The trigger's rows are the loss against the distance: on one node it stored them, and now their clients must send them again. Five fixed cases
   and one Go test now accept a refusal, and require that the row is then stored exactly once, or not at all if it is not sent again.
+
+With no fault, 150 clients of pgbench wrote through 16 backends for 4 s. These are single runs on four busy cores, in writes a second, with the share that got 40001.
+
+| Write | The distance | Now |
+|---|---|---|
+| Insert under a key of 1 ms, 100,000 devices | 21,200 | 22,100 |
+| Guarded upsert, 100,000 devices | 21,400 | 20,900 |
+| Guarded upsert, 20 devices | 17,400 | 19,700 |
+| The insert in a transaction | 3,000 | 3,500 (0.09%) |
+| The upsert in a transaction, 100,000 devices | 2,900 | 3,200 |
+| The same, 20 devices | 3,000 | 2,700 (0.02%) |
+
+So a pool that is always full refuses a few transactions that write one key at the same time, though most of them would not have met.
 
 ## What stays open
 
