@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
-	"github.com/pgcarpool/pgcarpool/internal/session"
+	"github.com/pgcarpool/pgcarpool/internal/session/signal"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
 )
@@ -57,7 +57,7 @@ func (u *upstream) joinKin(p *upgrade.Process, all []*upstream) {
 		return askKin[share.Holdings](context.Background(), p, holdsTopic+u.name, nil)
 	}
 	upgrade.Handle(p, signalTopic+u.name, u.takeSignal)
-	u.sessions.Kin = func(ctx context.Context, pid uint32) (target *session.Target, instances []string) {
+	u.sessions.Kin = func(ctx context.Context, pid uint32) (target *signal.Target, instances []string) {
 		target, instances = u.target(pid), u.instances()
 		for _, reply := range askKin[signalReply](ctx, p, signalTopic+u.name, signalRequest{PID: pid}) {
 			send := func(kill bool) func() {
@@ -66,7 +66,7 @@ func (u *upstream) joinKin(p *upgrade.Process, all []*upstream) {
 				}
 			}
 			if instances = append(instances, reply.Instances...); reply.Role != "" {
-				target = &session.Target{Role: reply.Role, Cancel: send(false), Kill: send(true)}
+				target = &signal.Target{Role: reply.Role, Cancel: send(false), Kill: send(true)}
 			}
 		}
 		return target, instances
@@ -94,7 +94,7 @@ func (u *upstream) instances() (all []string) {
 }
 
 // target finds a client of this process, by any upstream that has the same server.
-func (u *upstream) target(pid uint32) *session.Target {
+func (u *upstream) target(pid uint32) *signal.Target {
 	for _, sibling := range u.siblings {
 		if t := sibling.sessions.Target(pid); t != nil && sibling.hosts.Primary() == u.hosts.Primary() {
 			return t

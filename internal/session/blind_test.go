@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pgcarpool/pgcarpool/internal/session/options"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
@@ -30,8 +31,8 @@ func eachBlindRig(t *testing.T, setup string, test func(t *testing.T, r *rig, pi
 		t.Run(mode, func(t *testing.T) {
 			harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 				r := newRigOn(t, pg, setup)
-				r.catalog(r.login.Database).Blind = true
-				r.Reload(Config{UnprovedCode: mode})
+				r.catalogs.Join(r.login.Database).Blind = true
+				r.Reload(options.Config{UnprovedCode: mode})
 				test(t, r, mode == "pin")
 			})
 		})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/status"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
@@ -34,7 +35,7 @@ func (s *session) settleDoubt() {
 	if !doubted || s.nextIs(wire.MsgTerminate) {
 		return
 	}
-	s.setState(Waiting)
+	s.setState(status.Waiting)
 	now, err := s.proveAgain(d)
 	changed := !slices.EqualFunc(now, d.verdicts, (*plain.Verdict).HasStampsOf) // a function may then have had a third body meanwhile
 	lasts := func(v *plain.Verdict) bool { return kindsOf(v).Has(lasting) || changed && v.Kinds.Has(plain.RunsCode) }

@@ -7,6 +7,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/ending"
 	"github.com/pgcarpool/pgcarpool/internal/session/farewell"
 	"github.com/pgcarpool/pgcarpool/internal/session/request"
+	"github.com/pgcarpool/pgcarpool/internal/session/status"
 )
 
 // end gives up all that the session holds, and says goodbye in the way that its cause calls for.
@@ -19,7 +20,7 @@ func (s *session) end(cause error) {
 	s.letGo()
 	s.client.Leave() // an evicted client holds up the rest of its login until then
 	if !errors.Is(cause, ending.ErrReset) && s.ctx.Err() == nil {
-		s.farewell().Close(s.out, cause, s.state() == Idle && !pinned)
+		s.farewell().Close(s.out, cause, s.status.State() == status.Idle && !pinned)
 	}
 }
 
@@ -27,7 +28,7 @@ func (s *session) endForDrain() error {
 	if err := s.sendReplies(); err != nil {
 		return err
 	}
-	s.setState(Idle)
+	s.setState(status.Idle)
 	send := func(replies []byte) error {
 		s.out = append(s.out, replies...)
 		return s.sendReplies()

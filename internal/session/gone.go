@@ -9,7 +9,6 @@ import (
 // client has left wastes only its own backend; here it would hold one that others need.
 const (
 	sweepInterval = time.Second
-	sweptFlag     = 1 << 31 // in published.state: it has not changed since the last sweep
 )
 
 // sweep ends the sessions that have waited for a whole interval and whose clients have left, and those whose clients have stopped reading.
@@ -20,11 +19,7 @@ func (m *Manager) sweep() {
 		if s.stall.lasted(time.Now(), s.socket.Undelivered) > m.cfg.ClientStallTimeout {
 			s.client.Raw.SetWriteDeadline(past())
 		}
-		state := s.published.state.Load()
-		if busy := State(state &^ sweptFlag); busy != Waiting && busy != Active {
-			continue
-		}
-		if s.published.state.CompareAndSwap(state, state|sweptFlag) && state&sweptFlag != 0 {
+		if s.status.Sweep() {
 			slow = append(slow, s)
 		}
 	}

@@ -65,7 +65,7 @@ func (s *session) settleChannels() error {
 	if s.holds &^= carry.Unmarked; ch.Lent == nil && !s.link.work.reach.Kinds.Has(plain.Channels) {
 		return nil
 	}
-	s.m.metrics.probes.channels.Inc()
+	s.m.metrics.Probes.Channels.Inc()
 	rows, err := s.ask(channelsSQL)
 	switch listed := slices.Concat(rows...); {
 	case err == nil && (s.listensAlone() || ch.Lent == nil && s.hubIsShutOut(listed)):

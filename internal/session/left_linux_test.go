@@ -6,6 +6,7 @@ import (
 	"testing"
 	"weak"
 
+	"github.com/pgcarpool/pgcarpool/internal/session/status"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
@@ -46,7 +47,7 @@ func (r *rig) insertTogether(clients []*rawClient) {
 	}
 	harness.Eventually(r.t, "all rows to be parked", func() bool {
 		all := true
-		r.eachSession(func(s *session) { all = all && s.state() != Idle })
+		r.eachSession(func(s *session) { all = all && s.status.State() != status.Idle })
 		return all
 	})
 	r.pool.Resume()

@@ -9,6 +9,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
+	"github.com/pgcarpool/pgcarpool/internal/session/status"
 )
 
 // A session listens through the hub. It answers a plain LISTEN or UNLISTEN itself, and leaves all others to a backend.
@@ -64,8 +65,8 @@ func (s *session) catchUpNotifications() (refusal *wire.Error, err error) {
 	if s.listener == nil || !s.txn.Between() {
 		return nil, nil
 	}
-	s.setState(Waiting)
-	defer s.setState(Active)
+	s.setState(status.Waiting)
+	defer s.setState(status.Active)
 	ctx := s.signals.Context()
 	if s.signals.Cancelled() {
 		return sqlerr.Cancelled(), nil

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -20,28 +19,6 @@ import (
 type naming struct {
 	quietSince plain.Moment // no relation has changed between then and the last answer
 	refusedAt  time.Time
-}
-
-// lull is a span in which no relation of a database has changed. By it one backend's answer serves all.
-type lull struct {
-	mu          sync.Mutex
-	from, until plain.Moment
-}
-
-func (q *lull) add(from, until plain.Moment) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if from > q.until {
-		q.from, q.until = from, until
-	} else if until >= q.from {
-		q.from, q.until = min(q.from, from), max(q.until, until)
-	}
-}
-
-func (q *lull) covers(from, until plain.Moment) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.from <= from && until <= q.until
 }
 
 func (l *link) mayLook() bool { return time.Since(l.counts.naming.refusedAt) >= forbiddenFor }
@@ -70,7 +47,7 @@ func (s *session) takeLook(rows [][]string, err error, sent plain.Moment) (other
 		return ""
 	}
 	if rows[0][0] == "t" && w.quietSince != 0 { // a converted backend may have been asked before
-		s.catalog.lull.add(w.quietSince, sent)
+		s.catalog.NoteQuiet(w.quietSince, sent)
 	} else {
 		w.quietSince = plain.Now()
 	}
@@ -87,7 +64,7 @@ func (s *session) explainReads() {
 		l.counts.movedAt = plain.Now()
 	}
 	if l.counts.naming.quietSince > l.work.began {
-		s.catalog.surprised.Store(int64(l.counts.naming.quietSince))
+		s.catalog.NoteSurprise(l.counts.naming.quietSince)
 	}
 }
 

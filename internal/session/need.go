@@ -1,6 +1,9 @@
 package session
 
-import "github.com/pgcarpool/pgcarpool/internal/front/memory"
+import (
+	"github.com/pgcarpool/pgcarpool/internal/front/memory"
+	"github.com/pgcarpool/pgcarpool/internal/session/status"
+)
 
 // MemoryNeed estimates the bytes that the present load takes.
 func (m *Manager) MemoryNeed() int {
@@ -8,7 +11,7 @@ func (m *Manager) MemoryNeed() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, s := range m.sessions {
-		if bytes += memory.ClientBytes; State(s.published.state.Load()&^sweptFlag) != Idle {
+		if bytes += memory.ClientBytes; s.status.State() != status.Idle {
 			bytes += memory.RequestBytes
 		}
 	}

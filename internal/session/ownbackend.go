@@ -2,8 +2,6 @@ package session
 
 import (
 	"errors"
-	"slices"
-	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
@@ -12,22 +10,6 @@ import (
 
 // A client of a role in own-backend gets a backend that logs in as it did, and is that one's owner until it leaves. None of
 // its state is ever moved: its statements, channels and sequence values stay where it has made them.
-
-// AllRoles stands for every role in Config.OwnBackend.
-const AllRoles = "*"
-
-// OwnBackendRoles returns those in own-backend, without the spaces that a list such as "a, b" has.
-func (c Config) OwnBackendRoles() (roles []string) {
-	for _, role := range c.OwnBackend {
-		roles = append(roles, strings.TrimSpace(role))
-	}
-	return roles
-}
-
-// GivesOwnBackend reports whether the clients that log in as a role each get a backend.
-func (c Config) GivesOwnBackend(role string) bool {
-	return slices.ContainsFunc(c.OwnBackendRoles(), func(listed string) bool { return listed == role || listed == AllRoles })
-}
 
 func (s *session) hasOwnBackend() bool { return s.holds&carry.OwnBackend != 0 }
 
@@ -43,7 +25,7 @@ func (s *session) backendIsNeeded() bool {
 func (s *session) takeOwnBackend() error {
 	err := s.attachNew(true)
 	if errors.As(err, new(pool.PinRefusal)) {
-		s.m.metrics.ownBackends.refused.Inc()
+		s.m.metrics.OwnBackends.Refused.Inc()
 		e := asServerError(err).WithSeverity("FATAL")
 		e.Detail = "Each client of this role needs one, since own-backend names it."
 		e.Hint = "Connect again when another has left, or raise max-backends, and any max-role-backends or max-database-backends."
@@ -51,7 +33,7 @@ func (s *session) takeOwnBackend() error {
 	} else if err != nil {
 		return asServerError(err)
 	}
-	s.m.metrics.ownBackends.given.Inc()
+	s.m.metrics.OwnBackends.Given.Inc()
 	s.holds, s.toldPID = carry.OwnBackend, s.link.Conn.PID
 	s.env.named = settings.Set{} // the server itself resets it to that
 	s.link.withdraw()

@@ -24,7 +24,7 @@ func (s *session) useOf(v *plain.Verdict) residue.Use {
 	u := residue.Use{
 		Client: &s.history, Statement: v, May: kindsOf(v), Adjusts: adjusts(v) || len(v.Schemas) > 0, Adjusted: w.adjusted || len(w.reach.Schemas) > 0,
 		Profile: residue.Profile{Planning: s.env.shaping, Parsing: s.env.parsing}, Settings: s.env.settings,
-		Now: plain.Now(), Admitted: max(w.admittedAt, s.leasedAt), LastDDL: s.catalog.lastChange(),
+		Now: plain.Now(), Admitted: max(w.admittedAt, s.leasedAt), LastDDL: s.catalog.LastChange(),
 	}
 	if len(v.Rights) > 0 {
 		u.Roles = s.rolesFor(v)
@@ -88,7 +88,7 @@ func (s *session) areUnchanged(definitions []*plain.Verdict, since plain.Moment,
 	for _, v := range definitions {
 		oldest = min(oldest, v.Verified())
 	}
-	if mayReachNew && !s.catalog.lull.covers(oldest, s.leasedAt) {
+	if mayReachNew && !s.catalog.WasQuiet(oldest, s.leasedAt) {
 		s.lookAtNames()
 		since = max(since, s.link.counts.naming.quietSince)
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/notify"
+	"github.com/pgcarpool/pgcarpool/internal/session/options"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
@@ -59,7 +60,7 @@ func newRigOn(t *testing.T, pg *harness.Postgres, setup ...string) *rig {
 	t.Cleanup(engine.Close)
 	t.Cleanup(hub.Close)
 
-	cfg := Config{MaxMessageMB: 1, MaxStatements: 4, ClientStallTimeout: 200 * time.Millisecond}
+	cfg := options.Config{MaxMessageMB: 1, MaxStatements: 4, ClientStallTimeout: 200 * time.Millisecond}
 	r := &rig{t: t, ctx: t.Context(), login: backend.Login{Database: db.Database, User: db.User}}
 	r.Manager = New(cfg, p, barrier.New(p, upstream, reg), engine, hub, cancel.New(cancel.Config{}, reg, log), memory.New(memory.Config{}, reg, log), reg, log)
 	t.Cleanup(p.Join(r.login, new(pool.Told), func() {}))
@@ -146,16 +147,16 @@ func TestPingsAndResetsNeedNoBackendAndNoMemory(t *testing.T) {
 			t.Errorf("%s: %v allocations", driver, n)
 		}
 	}
-	if n := testutil.ToFloat64(r.metrics.leases); n > 0 {
+	if n := testutil.ToFloat64(r.metrics.Leases); n > 0 {
 		t.Errorf("%v leases", n)
 	}
 }
 
 func TestOnlyWhatMayLeaveStateIsProbed(t *testing.T) {
 	r := newRig(t, "CREATE TABLE plain (a int); CREATE TABLE keyed (id serial); CREATE FUNCTION pure() RETURNS int RETURN 1")
-	c, probes := r.connect(), &r.metrics.probes
+	c, probes := r.connect(), &r.metrics.Probes
 	total := func() (n float64) {
-		for _, counter := range []prometheus.Counter{probes.sequences, probes.settings, probes.channels, probes.holds} {
+		for _, counter := range []prometheus.Counter{probes.Sequences, probes.Settings, probes.Channels, probes.Holds} {
 			n += testutil.ToFloat64(counter)
 		}
 		return n
@@ -212,7 +213,7 @@ func TestAClientThatDoesNotReadLosesItsBackend(t *testing.T) {
 	_, err := r.connect().conn.Write(query("SELECT repeat('x', 1000) FROM generate_series(1, 1000000)"))
 	harness.Must(t, err)
 	harness.Eventually(t, "the session's end", func() bool { return len(r.Clients()) == 0 })
-	if n := testutil.ToFloat64(r.metrics.ended.stalled); n != 1 {
+	if n := testutil.ToFloat64(r.metrics.Ended.Stalled); n != 1 {
 		t.Errorf("%v stalled clients", n)
 	}
 }

@@ -6,14 +6,14 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pgcarpool/pgcarpool/internal/session"
+	"github.com/pgcarpool/pgcarpool/internal/session/status"
 )
 
 func (u *upstream) showClients(ctx context.Context) table {
-	type row = session.ClientInfo
+	type row = status.ClientInfo
 	clients := u.Sessions.Clients()
 	blocked := u.blockers(ctx, clients)
-	spent := func(name string, state session.State) column[row] {
+	spent := func(name string, state status.State) column[row] {
 		return decimal(name, 3, func(r row) float64 { return r.Spent[state].Seconds() })
 	}
 	return tabulate(clients, append(clientColumns(
@@ -22,11 +22,11 @@ func (u *upstream) showClients(ctx context.Context) table {
 	),
 		decimal("state_s", 3, func(r row) float64 { return r.InState.Seconds() }),
 		text("blocked_by", func(r row) string { return blocked[r.PID] }),
-		spent("idle_s", session.Idle),
-		spent("merging_s", session.Merging),
-		spent("waiting_s", session.Waiting),
-		spent("active_s", session.Active),
-		spent("idle_in_transaction_s", session.IdleInTransaction),
+		spent("idle_s", status.Idle),
+		spent("merging_s", status.Merging),
+		spent("waiting_s", status.Waiting),
+		spent("active_s", status.Active),
+		spent("idle_in_transaction_s", status.IdleInTransaction),
 	)...)
 }
 
@@ -40,12 +40,12 @@ const (
 )
 
 // blockers says, for each client that waits for a lock, who is ahead of it.
-func (u *upstream) blockers(ctx context.Context, clients []session.ClientInfo) map[uint32]string {
+func (u *upstream) blockers(ctx context.Context, clients []status.ClientInfo) map[uint32]string {
 	holders := map[string]uint32{} // by backend
 	var suspects []string
 	for _, c := range clients {
 		if backend := fmt.Sprint(c.BackendPID); c.BackendPID != 0 {
-			if holders[backend] = c.PID; c.State == session.Active && c.InState > blockedAfter {
+			if holders[backend] = c.PID; c.State == status.Active && c.InState > blockedAfter {
 				suspects = append(suspects, backend)
 			}
 		}

@@ -11,13 +11,13 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 
-	"github.com/pgcarpool/pgcarpool/internal/session"
+	"github.com/pgcarpool/pgcarpool/internal/session/status"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // clientColumns tell who a client is.
-func clientColumns(more ...column[session.ClientInfo]) []column[session.ClientInfo] {
-	type row = session.ClientInfo
+func clientColumns(more ...column[status.ClientInfo]) []column[status.ClientInfo] {
+	type row = status.ClientInfo
 	return append([]column[row]{
 		count("pid", func(r row) uint32 { return r.PID }),
 		text("database", func(r row) string { return r.Database }),
@@ -29,7 +29,7 @@ func clientColumns(more ...column[session.ClientInfo]) []column[session.ClientIn
 }
 
 func (u *upstream) showPins(context.Context) table {
-	type row = session.ClientInfo
+	type row = status.ClientInfo
 	pinned := slices.DeleteFunc(u.Sessions.Clients(), func(r row) bool { return r.PinReason == "" })
 	return tabulate(pinned, clientColumns(
 		age("pinned_s", func(r row) time.Time { return r.PinnedSince }),

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/pgcarpool/pgcarpool/internal/session"
+	"github.com/pgcarpool/pgcarpool/internal/session/options"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -25,7 +25,7 @@ func ownBackends(ctx context.Context, upstream *backend.Upstream, roles []string
 	}
 	logins := slices.Concat(rows...)
 	for _, role := range roles {
-		if role == session.AllRoles {
+		if role == options.AllRoles {
 			findings = append(findings, s.is(Warning, "* stands for all roles, so no write merges"))
 		} else if !slices.Contains(logins, role) {
 			findings = append(findings, s.is(Warning, "no role named %q may log in; give each role as its clients do, and not a group", role))

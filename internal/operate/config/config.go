@@ -18,7 +18,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/front/memory"
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/operate/admin"
-	"github.com/pgcarpool/pgcarpool/internal/session"
+	"github.com/pgcarpool/pgcarpool/internal/session/options"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -34,7 +34,7 @@ type Config struct {
 	Server  listener.Config `embed:"" group:"Clients"`
 	Auth    auth.Config     `embed:"" group:"Clients"`
 	Memory  memory.Config   `embed:"" group:"Clients"`
-	Session session.Config  `embed:"" group:"Sessions"`
+	Session options.Config  `embed:"" group:"Sessions"`
 	Merge   merge.Config    `embed:"" group:"Merging"`
 	Cancel  cancel.Config   `embed:"" group:"Several nodes"`
 

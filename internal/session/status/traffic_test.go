@@ -1,4 +1,4 @@
-package session
+package status
 
 import (
 	"testing"
@@ -29,17 +29,17 @@ func TestSeriesAreBoundedAndMakeWayOnceUnused(t *testing.T) {
 
 // BenchmarkMeasuring is all that is added to a request, for sessions that share one series.
 func BenchmarkMeasuring(b *testing.B) {
-	shared := newTraffic(promauto.With(nil)).other
+	m := NewMetrics(nil, 0)
 	for name, steps := range map[string][]State{"merged": {Merging}, "passed": {Waiting, Active, Active, Active}} {
 		b.Run(name, func(b *testing.B) {
 			b.RunParallel(func(pb *testing.PB) {
-				s := &session{series: shared}
+				s := new(Status)
 				for pb.Next() {
 					for _, state := range steps {
-						s.setState(state)
+						s.SetState(state, false)
 					}
-					s.countRequest()
-					s.setState(Idle)
+					m.CountRequest(s, "shop", "app", true)
+					s.SetState(Idle, false)
 				}
 			})
 		})

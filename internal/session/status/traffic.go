@@ -1,4 +1,4 @@
-package session
+package status
 
 import (
 	"strings"
@@ -7,8 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // otherLogins are the labels of all that have no series of their own.
@@ -90,20 +88,5 @@ func (t *traffic) leave(s *series) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		s.clients, s.left = s.clients-1, time.Now()
-	}
-}
-
-// countRequest measures the request that is ending, if it has passed through.
-func (s *session) countRequest() {
-	a := &s.published.activity
-	if a.passing == 0 {
-		return
-	}
-	if s.series == nil {
-		s.series = s.m.metrics.traffic.join(s.client.Login.Database, s.client.Login.User, int(s.m.cfg.LabelledLogins))
-	}
-	s.series.seconds.Observe(time.Duration(plain.Now() - a.passing).Seconds())
-	if a.passing = 0; s.txn.Idle() {
-		s.series.transactions.Inc()
 	}
 }

@@ -1,4 +1,4 @@
-package session
+package schema
 
 import (
 	"fmt"
@@ -9,14 +9,14 @@ import (
 )
 
 func TestDatabasesWithoutClientsAreForgotten(t *testing.T) {
-	r := newRig(t)
-	r.connect()
-	used := r.catalog(r.login.Database)
-	for i := range 10 * fewCatalogs {
-		r.catalog(fmt.Sprint("dropped ", i))
+	var set Set
+	used := set.Join("used")
+	for i := range 10 * fewUnused {
+		set.Join(fmt.Sprint("dropped ", i))
+		set.Leave(fmt.Sprint("dropped ", i))
 	}
-	if kept := r.catalog(r.login.Database) == used; !kept || len(r.catalogs) > 1+fewCatalogs {
-		t.Errorf("%d databases are remembered; the one in use: %v", len(r.catalogs), kept)
+	if kept := set.Join("used") == used; !kept || len(set.named) > 1+fewUnused {
+		t.Errorf("%d databases are remembered; the one in use: %v", len(set.named), kept)
 	}
 }
 
@@ -24,10 +24,10 @@ func TestDatabasesWithoutClientsAreForgotten(t *testing.T) {
 func TestDefinitionsAreBoundedWithoutAMemoryLimit(t *testing.T) {
 	const bound, mostOfOne = 1 << 20, 200_000
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
-	random, sizes, emptied := rand.New(rand.NewPCG(1, 2)), map[*database]int{}, 0
-	all := make([]*database, 40)
+	random, sizes, emptied := rand.New(rand.NewPCG(1, 2)), map[*Database]int{}, 0
+	all := make([]*Database, 40)
 	for i := range all {
-		all[i] = new(database)
+		all[i] = new(Database)
 	}
 	sum := func() (n int) {
 		for _, size := range sizes {
@@ -38,7 +38,7 @@ func TestDefinitionsAreBoundedWithoutAMemoryLimit(t *testing.T) {
 	for range 2000 {
 		reader := all[random.IntN(len(all))]
 		sizes[reader] = min(sizes[reader]+random.IntN(mostOfOne/4), mostOfOne)
-		for _, d := range excessCatalogs(all, func(d *database) int { return sizes[d] }, reader) {
+		for _, d := range excessive(all, func(d *Database) int { return sizes[d] }, reader) {
 			if d == reader || sum() <= bound {
 				t.Fatalf("a catalog is emptied at %d definitions; it has just been read: %v", sum(), d == reader)
 			}
