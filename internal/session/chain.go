@@ -5,6 +5,8 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/farewell"
+	"github.com/pgcarpool/pgcarpool/internal/session/flight"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/txn"
 )
 
@@ -28,18 +30,18 @@ func (s *session) noteChain(text *classify.Summary) {
 // A loss shows at the next exchange.
 func (s *session) unchain() {
 	l := s.link
-	if l.work.flight.block != blockChained || !s.txn.Open() || l.work.flight.stop != unstopped || l.work.mixed {
+	if l.work.flight.Block != flight.BlockChained || !s.txn.Open() || l.work.flight.Stop != flight.Unstopped || l.work.mixed {
 		return
 	}
-	modes, err := s.ask(unchainSQL)
+	modes, err := l.Ask(relay.Query{SQL: unchainSQL})
 	for began := time.Now(); err != nil; time.Sleep(time.Millisecond) { // as by a cancel that was too late for the client's
 		if l.Broken != nil || time.Since(began) > farewell.LastWords {
 			_ = l.Lose(err)
 			s.txn.Mend()
 			return
 		}
-		if _, err = s.ask(l.work.rechain); err == nil {
-			modes, err = s.ask(unchainSQL)
+		if _, err = l.Ask(relay.Query{SQL: l.work.rechain, Verbatim: true}); err == nil {
+			modes, err = l.Ask(relay.Query{SQL: unchainSQL})
 		}
 	}
 	access := map[string]string{"on": " READ ONLY", "off": " READ WRITE"}[modes[1][0]]

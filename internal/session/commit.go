@@ -11,6 +11,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/flight"
 	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
@@ -55,18 +56,18 @@ type durability struct {
 
 // nothingCommits reports whether no message so far may have committed something that is yet to be secured.
 func (l *link) nothingCommits() bool {
-	return l.work.flight.commit != commitsEarly && l.work.durable.committed|l.work.durable.split == 0
+	return l.work.flight.Commit != flight.CommitsEarly && l.work.durable.committed|l.work.durable.split == 0
 }
 
 // noteAdmitted takes a statement that has been accounted for, and is about to be sent. It is nil for a FunctionCall.
 func (s *session) noteAdmitted(st *prepared.Statement) error {
 	l := s.link
-	autocommit := s.txn.Idle() && !l.work.flight.block.opens() && (st == nil || !st.Summary.Opens)
+	autocommit := s.txn.Idle() && !l.work.flight.Block.Opens() && (st == nil || !st.Summary.Opens)
 	l.work.durable.temporary, l.work.durable.mergeable = s.holds&carry.Temporary != 0, l.work.durable.mergeable || autocommit && s.holds == 0 && s.couldMerge(st)
 	commits := autocommit || st != nil && st.Summary.Has(classify.Commit)
 	switch l.work.durable.onlyRead = false; {
 	case !l.nothingCommits():
-	case commits && !l.work.flight.executed && barrier.MarksMatter(l.Conn) && (!l.proved(true) || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.Conn)): // a check may fail
+	case commits && !l.work.flight.Executed && barrier.MarksMatter(l.Conn) && (!l.proved(true) || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.Conn)): // a check may fail
 		l.work.durable.ticket = s.m.barrier.FreshTicketFor(s.signals.Context(), l.Conn)
 		return s.hearBackend()
 	default:
@@ -166,7 +167,7 @@ func (d *durability) noteResult(o *relay.Op, tag []byte) {
 
 // noteError takes a client's message that has failed.
 func (l *link) noteError(o *relay.Op) {
-	calls := l.work.flight.commit == commitsEarly
+	calls := l.work.flight.Commit == flight.CommitsEarly
 	if o.Kind == wire.MsgQuery {
 		calls = o.Stmt != nil && !o.Stmt.Summary.Plannable
 	}

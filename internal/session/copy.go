@@ -8,6 +8,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/contain"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/flight"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -43,7 +44,7 @@ func (s *session) copyIn(o *relay.Op) error {
 		return s.readError(pumpErr)
 	}
 	if err == nil && p.flushes && p.synced && !p.finished && l.failedBeforeData(p.started) {
-		l.work.flight.copy = copySynced
+		l.work.flight.Copy = flight.CopySynced
 	}
 	if err == nil && p.stray != 0 {
 		return s.refuseStray(p.stray)
@@ -76,7 +77,7 @@ func (s *session) refuseStray(typ byte) error {
 	if err != nil || !bytes.Contains(body, []byte(strayReason)) {
 		return nil // the reader of the backend will see the failure
 	}
-	s.noteStop()
+	s.link.work.flight.Fail(s.link.Ops.Pending(), &s.txn)
 	s.out = wire.Errorf("08P01", "unexpected message type 0x%02X during COPY from stdin", typ).Append(s.out)
 	return wire.Fatalf("08P01", "terminating connection because protocol synchronization was lost")
 }

@@ -4,6 +4,7 @@ import (
 	"regexp"
 
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/flight"
 )
 
 // A Query from BEGIN to COMMIT has no place for beforeCommit. So where that may spare a read the wait for an absent
@@ -27,10 +28,10 @@ func (s *session) cutCommit() bool {
 func (s *session) forwardCutCommit() error {
 	if err := s.exchange(); err != nil {
 		return err
-	} else if !s.txn.Open() || s.link.work.flight.stop != unstopped {
+	} else if !s.txn.Open() || s.link.work.flight.Stop != flight.Unstopped {
 		return s.conclude()
 	}
-	s.link.work.flight, s.link.CaughtUp = inFlight{stage: atMessage}, false
+	s.link.work.flight, s.link.CaughtUp = inFlight{Request: flight.Request{Stage: flight.AtMessage}}, false
 	s.query.SQL, s.query.Classified = []byte("COMMIT"), false
 	return s.forwardQuery(false, false)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/ending"
 	"github.com/pgcarpool/pgcarpool/internal/session/farewell"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/request"
 	"github.com/pgcarpool/pgcarpool/internal/session/status"
 )
@@ -60,7 +61,7 @@ func (s *session) unlockAll() {
 	if s.link == nil {
 		return
 	}
-	if _, err := s.ask("SELECT pg_catalog.pg_advisory_unlock_all()"); err != nil {
+	if _, err := s.link.Ask(relay.Query{SQL: "SELECT pg_catalog.pg_advisory_unlock_all()"}); err != nil {
 		s.discard()
 	}
 }

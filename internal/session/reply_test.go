@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/flight"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
 
@@ -14,7 +15,7 @@ func TestNoticeGoesAheadOfTheTagWithoutReadingEarlierOnes(t *testing.T) {
 	body := []byte("SNOTICE\x00Mchecked\x00\x00")
 	notice, tag := wire.Append(nil, wire.MsgNoticeResponse, body), wire.AppendCommandComplete(nil, "INSERT 0 1")
 	s := &session{link: new(link), scratch: new(scratch)}
-	s.out, s.link.work.flight.lone = bytes.Clone(tag), convertedRead
+	s.out, s.link.work.flight.Lone = bytes.Clone(tag), flight.ConvertedRead
 	s.notice(new(relay.Op), body)
 	copy(s.out[1:], wire.Append(nil, 0, make([]byte, len(body)+len(tag)))[1:wire.HeaderLen]) // a search from the start would now miss the tag
 	s.notice(new(relay.Op), body)

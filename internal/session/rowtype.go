@@ -56,7 +56,7 @@ func (s *session) askWithin(sql string, args ...string) ([][]string, error) {
 	isolate := s.underSavepoint
 	if s.mayRunApart() {
 		isolate = s.apart
-	} else if !s.txn.Open() || l.work.flight.block.closes() {
+	} else if !s.txn.Open() || l.work.flight.Block.Closes() {
 		return nil, nil
 	}
 	for i, arg := range args {

@@ -1,12 +1,11 @@
 package session
 
 import (
-	"regexp"
-
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/request"
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 )
@@ -14,51 +13,45 @@ import (
 // A server never refuses a SAVEPOINT, and psycopg cannot go on after one that fails. So those ahead of a transaction's
 // first statement are deferred with its BEGIN.
 
-// savepointCommand matches the spellings of psycopg and Django.
-var savepointCommand = regexp.MustCompile(`^(SAVEPOINT|(?:RELEASE|ROLLBACK TO)(?: SAVEPOINT)?) ("\w{1,63}")$`)
-
-// nests reports whether a statement is one with which drivers open or end a nested block. psycopg follows a rollback with DEALLOCATE ALL.
-func (s *session) nests(st *prepared.Statement) bool {
-	return savepointCommand.Match(st.SQL) || s.summaryOf(st).Only() == classify.DeallocateAll && s.isSurelyValid(st.SQL)
-}
-
-// answerSavepoint answers the current request if it is such a statement, in a transaction that has no backend.
+// answerSavepoint answers the current request if it opens or ends a nested block, in a block that is the node's.
 func (s *session) answerSavepoint(st *prepared.Statement) (done bool) {
-	r, match := &s.current, savepointCommand.FindSubmatch(st.SQL)
-	if !s.nests(st) || match == nil && !s.txn.Rewound() || !r.Runs() || r.Binds && len(s.bind.Portal) > 0 || len(st.Declared) > 0 || !s.bindFits(r, request.NoResult) {
+	r := &s.current
+	if !r.Runs() || r.Binds && len(s.bind.Portal) > 0 || len(st.Declared) > 0 || !s.bindFits(r, request.NoResult) {
 		return false
-	}
-	if match == nil {
-		if s.link != nil && !s.deallocateAtRest() {
-			return false
-		}
-		s.acknowledge(r, st, request.NoResult)
-		s.runBuiltin(r, &classify.Command{Verb: classify.DeallocateAll})
-		return true
 	}
 	var tag string
-	switch name := string(match[2]); {
-	case string(match[1]) == "SAVEPOINT":
+	switch kind, name := classify.NestingOf(st.SQL); kind {
+	case classify.MakesSavepoint:
 		tag, done = "SAVEPOINT", s.txn.Savepoint(name)
-	case s.summaryOf(st).Recovers():
+	case classify.RewindsToSavepoint:
 		tag, done = "ROLLBACK", s.txn.RollbackTo(name)
-	default:
+	case classify.ReleasesSavepoint:
 		tag, done = "RELEASE", s.txn.Release(name)
+	default:
+		return s.answerDeallocate(st)
 	}
-	if !done {
-		return false
+	if done {
+		s.txn.SetPortal(r.Binds)
+		s.acknowledge(r, st, request.NoResult)
+		s.out = r.AppendResult(s.out, nil, nil, tag)
 	}
-	s.txn.SetPortal(r.Binds)
-	s.acknowledge(r, st, request.NoResult)
-	s.out = r.AppendResult(s.out, nil, nil, tag)
-	return true
+	return done
 }
 
-// deallocateAtRest drops the statements of a pinned backend, and reports whether it has.
-func (s *session) deallocateAtRest() bool {
-	s.link.withdraw()
-	_, err := s.ask("DEALLOCATE ALL")
-	return err == nil
+// answerDeallocate answers the DEALLOCATE ALL with which psycopg follows a rollback.
+func (s *session) answerDeallocate(st *prepared.Statement) (done bool) {
+	if !s.txn.Rewound() || s.summaryOf(st).Only() != classify.DeallocateAll || !s.isSurelyValid(st.SQL) {
+		return false
+	}
+	if l := s.link; l != nil { // it is pinned
+		l.withdraw()
+		if _, err := l.Ask(relay.Query{SQL: "DEALLOCATE ALL", Verbatim: true}); err != nil {
+			return false
+		}
+	}
+	s.acknowledge(&s.current, st, request.NoResult)
+	s.runBuiltin(&s.current, &classify.Command{Verb: classify.DeallocateAll})
+	return true
 }
 
 // finishSavepoint ends that request. A run of them leaves no pause, and must not put the BEGIN off for good.
@@ -75,9 +68,8 @@ func (s *session) lacksSavepoint(n need) *wire.Error {
 	if n.first == nil || !n.runs {
 		return nil
 	}
-	match := savepointCommand.FindSubmatch(n.first.SQL)
-	if match == nil || s.txn.HasSavepoint(string(match[2])) {
-		return nil
+	if kind, name := classify.NestingOf(n.first.SQL); kind != classify.NoNesting && !s.txn.HasSavepoint(name) {
+		return sqlerr.NoSavepoint(name)
 	}
-	return sqlerr.NoSavepoint(string(match[2]))
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/ending"
+	"github.com/pgcarpool/pgcarpool/internal/session/flight"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
 
@@ -62,7 +63,7 @@ func (s *session) receiveLongReport(o *relay.Op) error {
 // streamNext passes the backend's next message on, ahead of any pending replies.
 func (s *session) streamNext(length int) error {
 	l := s.link
-	mayCommit := l.work.flight.commit != commitsNothing && l.work.reach.Kinds.Has(plain.Writes)
+	mayCommit := l.work.flight.Commit != flight.CommitsNothing && l.work.reach.Kinds.Has(plain.Writes)
 	if mayCommit && length <= maxWhole {
 		if _, _, err := l.Conn.R.Peek(); err != nil {
 			return l.Lose(err)
