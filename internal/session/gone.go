@@ -1,7 +1,6 @@
 package session
 
 import (
-	"sync/atomic"
 	"time"
 )
 
@@ -16,7 +15,7 @@ func (m *Manager) sweep() {
 	var slow []*session
 	m.mu.Lock()
 	for _, s := range m.sessions {
-		if s.stall.lasted(time.Now(), s.socket.Undelivered) > m.cfg.ClientStallTimeout {
+		if s.stall.Lasted(time.Now(), s.socket.Undelivered) > m.cfg.ClientStallTimeout {
 			s.client.Raw.SetWriteDeadline(past())
 		}
 		if s.status.Sweep() {
@@ -33,27 +32,4 @@ func (m *Manager) sweep() {
 			s.abort()
 		}
 	}
-}
-
-// stall follows the writes to a client that holds a backend. The kernel ends one only when much of its buffer is free, which
-// takes a slow reader long.
-type stall struct {
-	writes atomic.Uint32 // odd during one
-
-	// As the last sweep saw them.
-	write       uint32
-	undelivered int
-	since       time.Time
-}
-
-// lasted returns for how long the client has taken nothing of a write.
-func (st *stall) lasted(now time.Time, undelivered func() int) time.Duration {
-	write := st.writes.Load()
-	if write%2 == 0 {
-		return 0
-	}
-	if left := undelivered(); write != st.write || left != st.undelivered {
-		st.write, st.undelivered, st.since = write, left, now
-	}
-	return now.Sub(st.since)
 }
