@@ -42,9 +42,15 @@ func (s *session) keepChannels(listed []string) {
 	}
 }
 
-// relayNotifications gives such a client those that its backend has sent.
+// relayNotifications gives such a client those that its backend has sent. They wait for the end of a deferred block,
+// of which the server did not know.
 func (s *session) relayNotifications() {
-	if s.holds&carry.Hears != 0 {
-		s.out = append(s.out, s.takeReceived()...)
+	if s.holds&carry.Hears == 0 {
+		return
+	}
+	l := s.link
+	l.heard = append(l.heard, s.takeReceived()...)
+	if !s.txn.Deferred() && s.txn.Idle() {
+		s.out, l.heard = append(s.out, l.heard...), nil
 	}
 }

@@ -103,3 +103,25 @@ func TestDrainEndsAClientBetweenChainedTransactions(t *testing.T) {
 	expect(t, "its next transaction", last.Code(), "57P01")
 	proxy.AwaitLog(t, "drained")
 }
+
+// These are psycopg's requests for two nested blocks whose first statement fails.
+func TestPinnedClientLeavesItsNestedBlocksInAPause(t *testing.T) {
+	s := oneSite(t)
+	proxy := harness.StartProxy(t, s.URL, "--backend-wait", "10m")
+	c, console := s.app.Via(proxy.Addr).Dial(t), s.console(proxy).Dial(t)
+	c.MustQuery(t, "SELECT pg_advisory_lock(1); PREPARE p AS SELECT 1")
+	console.MustQuery(t, "PAUSE")
+	c.MustQuery(t, "BEGIN")
+	c.MustQuery(t, `SAVEPOINT "s"`)
+	s.cancelHeld(t, proxy, c, harness.Query(insert))
+	harness.Eventually(t, "the server's timer to run for the failed block", func() bool {
+		return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction'") == "1"
+	})
+	console.MustQuery(t, "PAUSE") // which does not wait for that
+	for _, sql := range []string{`ROLLBACK TO "s"`, `RELEASE "s"`, "DEALLOCATE ALL", "ROLLBACK"} {
+		c.MustQuery(t, sql)
+	}
+	console.MustQuery(t, "RESUME")
+	expect(t, "the statement", c.Query("EXECUTE p").Code(), "26000")
+	expect(t, "it has kept its lock", value(c, "SELECT pg_advisory_unlock(1)"), "t")
+}

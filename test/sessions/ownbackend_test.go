@@ -11,7 +11,7 @@ import (
 )
 
 // rawFiles have the scripts about what a node leaves to an own backend, and otherwise does itself.
-var rawFiles = []string{"channels.txt", "lending.txt", "protocol.txt", "startup.txt", "statements.txt"}
+var rawFiles = []string{"chains.txt", "channels.txt", "lending.txt", "protocol.txt", "startup.txt", "statements.txt"}
 
 // Under own-backend a script gets the server's replies, without the differences that sharing is allowed.
 func TestScriptsAreExactOnOwnBackends(t *testing.T) {
