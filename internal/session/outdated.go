@@ -78,7 +78,7 @@ func (s *session) redate(st *prepared.Statement, ask catalog.Ask) {
 }
 
 func (s *session) use() prepared.Use {
-	return prepared.Use{At: plain.Now(), Lookup: s.lookup(), Unsure: s.link != nil && s.link.work.unwound}
+	return prepared.Use{At: plain.Now(), Lookup: s.lookup()}
 }
 
 // noteUse follows a use under the settings of the statement's Parse.
@@ -101,17 +101,19 @@ func (s *session) isRedefined(st *prepared.Statement) bool {
 func (s *session) isOutdated(st *prepared.Statement, ask catalog.Ask) bool {
 	last, now := st.Used, s.use()
 	hasCopy := s.statements.Copy(st) >= prepared.Unchecked || s.link.Unnamed == st // which sees to that itself
-	if hasCopy || last.At > s.leasedAt && last.Lookup == now.Lookup || s.txn.Failed() || !s.hasTimeLiteral(st) {
+	if s.txn.Failed() || last.Lookup == now.Lookup && now.Lookup.Exact() && (hasCopy || last.At > s.leasedAt) || !s.hasTimeLiteral(st) {
 		return false
 	}
-	var moved []string
-	if !last.Unsure && !now.Unsure {
-		moved = s.movedSchemas(last.Lookup, now.Lookup)
+	now.Lookup = s.exactLookup(now.Lookup)
+	paths := [][]string{s.searched(last.Lookup), s.searched(now.Lookup)}
+	moved := !slices.Equal(paths[0], paths[1])
+	if !moved {
+		paths = nil
 	}
-	ended := last.Lookup.Temporary != now.Lookup.Temporary || s.history.Discarded > last.At
-	row := s.askOutdated(ask, s.resolve(st, nil).Relations(), cmp.Or(last.Horizon, noHorizon), moved)
+	ended := !last.Lookup.Exact() || !now.Lookup.Exact() || last.Lookup.Temporary != now.Lookup.Temporary || s.history.Discarded > last.At
+	row := s.askOutdated(ask, s.resolve(st, nil).Relations(), cmp.Or(last.Horizon, noHorizon), paths)
 	if row == nil {
-		if ended = ended || len(moved) > 0; ended { // or else the next use asks for the same span
+		if ended = ended || moved; ended { // or else the next use asks for the same span
 			st.Used = now
 		}
 		return ended
@@ -146,12 +148,12 @@ func (s *session) noteHorizon(ask catalog.Ask) {
 }
 
 // askOutdated returns the row of prepared.OutdatedSQL, or nil.
-func (s *session) askOutdated(ask catalog.Ask, relations []uint32, horizon string, schemas []string) []string {
+func (s *session) askOutdated(ask catalog.Ask, relations []uint32, horizon string, paths [][]string) []string {
 	if s.isForbidden() {
 		return nil
 	}
 	oids := "{" + strings.ReplaceAll(strings.Trim(fmt.Sprint(relations), "[]"), " ", ",") + "}"
-	names, _ := json.Marshal(append([]string{}, schemas...))
+	names, _ := json.Marshal(append([][]string{}, paths...))
 	rows, err := ask(prepared.OutdatedSQL, oids, horizon, hex.EncodeToString(names))
 	if err != nil || len(rows) == 0 {
 		return nil
@@ -159,20 +161,41 @@ func (s *session) askOutdated(ask catalog.Ask, relations []uint32, horizon strin
 	return rows[0]
 }
 
-// movedSchemas returns the names that one lookup may search, and the other does not.
-func (s *session) movedSchemas(a, b prepared.Lookup) []string {
-	searched := func(in prepared.Lookup) []string {
-		user := settings.RoleName(cmp.Or(in.Role, in.User, s.client.Login.User))
-		names := append(strings.Split(in.Local, ","), user)
-		if in.Reset {
-			names = append(names, plain.SchemasIn(s.link.defaultPath)...)
-		} else if !in.Replaced {
-			names = append(names, plain.SchemasIn(cmp.Or(in.Path, s.link.defaultPath))...)
-		}
-		return slices.DeleteFunc(names, func(name string) bool { return name == "" || name == plain.Unknown })
+// exactLookup asks for the path and the role if the transaction may have changed them. SHOW takes no snapshot.
+func (s *session) exactLookup(in prepared.Lookup) prepared.Lookup {
+	if in.Exact() || !s.link.Bound {
+		return in
 	}
-	was, is := searched(a), searched(b)
-	return slices.DeleteFunc(slices.Concat(was, is), func(name string) bool { return slices.Contains(was, name) && slices.Contains(is, name) })
+	exact := prepared.Lookup{Temporary: in.Temporary}
+	for name, value := range map[string]*string{searchPath: &exact.Path, roleSetting: &exact.Role, userSetting: &exact.User} {
+		rows, _ := s.askAhead("SHOW "+name, false)
+		if len(rows) == 0 {
+			return in
+		}
+		*value = rows[0][0]
+	}
+	if exact.Path == "" {
+		exact.Path = `""`
+	}
+	return exact
+}
+
+// searched returns a lookup's role, and then the names on its path in their order.
+func (s *session) searched(in prepared.Lookup) []string {
+	role := in.Role
+	if role == "" && in.User == "" {
+		role = s.link.defaultRole
+	}
+	if role == "" || role == noRole || role == settings.Unset {
+		role = cmp.Or(in.User, s.client.Login.User)
+	}
+	names := append([]string{settings.RoleName(role)}, plain.SchemasIn(cmp.Or(in.Path, s.link.defaultPath))...)
+	for i, name := range names {
+		if name == "$user" {
+			names[i] = names[0]
+		}
+	}
+	return names
 }
 
 func (s *session) hasTimeLiteral(st *prepared.Statement) bool {

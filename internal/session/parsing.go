@@ -94,7 +94,11 @@ func (s *session) takeParsing(row []byte) {
 
 func (s *session) reading() prepared.Reading {
 	now := s.use()
-	return prepared.Reading{Parsing: s.env.parsing, At: now.At, Changes: s.catalog.Changes(), Lookup: now.Lookup, Used: now}
+	began := now.At
+	if s.link != nil {
+		began = s.leasedAt
+	}
+	return prepared.Reading{Parsing: s.env.parsing, At: now.At, Began: began, Changes: s.catalog.Changes(), Lookup: now.Lookup, Used: now}
 }
 
 var lexingSettings = []string{"client_encoding", "standard_conforming_strings"}

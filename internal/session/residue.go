@@ -155,10 +155,10 @@ func (s *session) distrustPlans() {
 	s.merger.DiscardPlans()
 	s.history.DiscardPlans(plain.Now())
 	for _, st := range s.statements.Named {
-		st.Kept = 0
+		st.Kept, st.Beside = 0, nil
 	}
 	if st := s.statements.Get(nil); st != nil {
-		st.Kept = 0
+		st.Kept, st.Beside = 0, nil
 	}
 }
 

@@ -1,6 +1,6 @@
 # `DISCARD SEQUENCES` in unreadable code leaves no sign
 
-Case: `wrong-owner-keeps-lastval-after-a-hidden-discard`. Found by a model probing statements that pass through. **Still open.**
+Case: `wrong-owner-keeps-lastval-after-a-hidden-discard`. Found by a model probing statements that pass through.
 
 **Cause.** The session holds the value, and the backend [cannot be given it](../sequence-values.md). So the command finds nothing to remove there, and the client
 later gets its own last ID in place of 55000.
@@ -18,5 +18,7 @@ In seven the code discards, and in five it is harmless.
 
 All three miss a call in the same Query.
 
-**Why none was kept.** The first two break common work to mend a rare one. The third made the case right as it then was, but only since that logged in as a superuser.
+**Why none was kept at first.** The first two break common work to mend a rare one. The third made the case right as it then was, but only since that logged in as a superuser.
 It does nothing for an application's role, and adds two round trips to each such statement. The case now plays an ordinary role too.
+
+**Fix.** The first way, narrowed, since an error is better than a wrong value: see [second-parse](../second-parse.md#lastval-behind-unreadable-code).

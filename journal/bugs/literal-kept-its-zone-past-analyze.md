@@ -7,7 +7,7 @@ So it did after `VACUUM`, `GRANT`, `CREATE INDEX`, `TRUNCATE`, a new schema, `DI
 
 **Cause.** A node gave a copy the settings of its Parse until a definition in its proof changed. None of these changes one.
 
-**Fix.** A statement that is used under other settings than its Parse, and has a string that looks like a date or time, costs one look at the catalog (`session/outdated.go`).
+**Fix.** A statement that is used under other settings than its Parse, and has a string that looks like a date or time, costs one look at the catalog (`outdated.go`).
 That shows whether its relations were maintained since its last use, whether they, their indexes, a schema or an operator have changed since the settings did, and whether a schema has come to its path or left it.
 In doubt it is read anew, which [the server may do at any use](prepared-statements-differ-in-small-ways.md).
 
@@ -22,6 +22,6 @@ So did a path that was rolled back (`wrong-rolled-back-path-reads-a-literal-anew
 **Cost.** That look for each such use, and one ahead of a change of those settings while the client has such a statement. A merged use reads the clock.
 
 **Left.** A later statement of a transaction looks only if a backend is free at once, and otherwise at its next use. A `GRANT` or the like between the last use and the change of settings is missed,
-as are a dropped index or schema and a path that is only reordered, or is set in a lease that has such an end.
+as is a dropped index or schema. A path that is only reordered, or is set in a lease that has such an end, was [mended later](../second-parse.md#the-search-path).
 
 **Test.** `TestLiteralIsReadAnewOnceItsPlanHasEnded`.

@@ -15,7 +15,6 @@ var OutdatedSQL string
 type Use struct {
 	At     plain.Moment
 	Lookup Lookup
-	Unsure bool // that may have schemas which a rollback has taken off the path
 
 	Horizon string // the next transaction; empty until the server has been asked
 }

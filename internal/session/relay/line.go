@@ -45,9 +45,10 @@ type Line struct {
 	Reach   *plain.State        // what the client's statements may have changed
 	Placed  func(name []byte)   // is told of each name under which the backend may get a client's statement
 
-	Bound    bool // the transaction has made a portal, or run a Query
-	Sent     bool // and that message has been written, not only queued
-	CaughtUp bool // the backend has answered part of the request, and was then idle
+	Bound     bool // the transaction has made a portal, or run a Query
+	Sent      bool // and that message has been written, not only queued
+	ParsedOwn bool // the node has queued a Parse of its own since the client's last Execute
+	CaughtUp  bool // the backend has answered part of the request, and was then idle
 
 	names []byte      // backs the ops' names
 	limit *time.Timer // closes Conn

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
@@ -31,7 +30,6 @@ type Op struct {
 	Replaced *prepared.Statement // what the client's name, or that portal, stood for before
 	Reason   *wire.Error         // replaces the server's error
 	Edited   *carry.Edited       // how the text differs from the client's
-	Unedited *merge.Description  // the result of the client's text, if a listing has been added
 	Swallows int                 // so many of the Query's next statements are ones that the node has added
 	Undone   func()              // takes back what queuing it has changed, if it fails or is skipped
 	Done     int                 // statements of a Query that have completed

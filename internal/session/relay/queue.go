@@ -115,7 +115,7 @@ func (l *Line) Parse(name, sql []byte, params []uint32, o Op) {
 	} else if o.Copies != nil {
 		l.Placed(name)
 	}
-	l.Send, o.Kind = wire.AppendParse(l.Send, name, sql, params), wire.MsgParse
+	l.Send, o.Kind, l.ParsedOwn = wire.AppendParse(l.Send, name, sql, params), wire.MsgParse, true
 	l.Push(o)
 }
 

@@ -1,4 +1,4 @@
-"""The 0A000 for a changed result has all of the server's fields, for a read and for a merged insert, and leaves the session as it was."""
+"""The 0A000 for a changed result has the server's fields but its source's line, for a read and for a merged insert, and leaves the session as it was."""
 
 from rig import SYNC, Bind, Execute, Parse, main, same
 
@@ -18,7 +18,7 @@ def case(site):
         client, run = endpoint.wire(user="app"), (Bind(statement="s"), Execute(), SYNC)
         assert client.send(Parse(statement.format(table), "s"), SYNC).read().ok and client.send(*run).read().ok
         server.sql(f"ALTER TABLE {table} ALTER n TYPE {retyped}")
-        errors = [client.send(*run).read().errors for _ in range(2)]
+        errors = [[{k: v for k, v in e.items() if k != "L"} for e in client.send(*run).read().errors] for _ in range(2)]
         return errors, client.must("SELECT name, current_setting('search_path') FROM pg_prepared_statements")
 
     node = site.proxy(server)

@@ -1,7 +1,6 @@
 """A Describe of a statement from an earlier transaction takes the transaction's snapshot, which directly it does not.
 
 Under REPEATABLE READ, a client describes a kept statement, takes LOCK TABLE, and reads. It misses a row that was committed before it had the lock.
-SET TRANSACTION ISOLATION LEVEL behind such a Describe gets 25001. The released program has it too.
 
 Who meets it: contrived: PQdescribePrepared at the start of a transaction.
 Control: no Describe.

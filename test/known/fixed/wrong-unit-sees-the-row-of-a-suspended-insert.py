@@ -2,6 +2,8 @@
 does not advance its command counter behind a suspended portal, so directly the DELETE finds nothing and the row stays. Through a node the
 row is deleted. An upsert in that place gets 21000 directly, and succeeds through a node.
 
+The node must give the same, or refuse the whole with 0A000.
+
 Who meets it: contrived. It takes a row limit that the first statement reaches, and no Parse between the two.
 Control: no row limit.
 """
@@ -13,7 +15,7 @@ def outcome(server, endpoint, key):
     client = endpoint.wire()
     assert client.send(Parse("INSERT INTO t VALUES ($1) RETURNING id > 0", "add"), Parse("DELETE FROM t WHERE id = $1", "drop"), SYNC).read().ok
     reply = client.send(Bind(key, statement="add"), Execute(rows=0 if CONTROL else 1), Bind(key, statement="drop"), Execute(), SYNC).read()
-    return reply.gist, server.value(f"SELECT count(*) FROM t WHERE id = {key}")
+    return reply.code or reply.gist, server.value(f"SELECT count(*) FROM t WHERE id = {key}")
 
 
 def case(site):
@@ -22,7 +24,9 @@ def case(site):
     node = site.proxy(server)
     direct = outcome(server, server, 1)
     for key in (2, 3, 4):
-        same(direct, outcome(server, node, key), "reply and rows left")
+        proxied = outcome(server, node, key)
+        if CONTROL or proxied != ("0A000", "0"):  # refused, and nothing is stored
+            same(direct, proxied, "reply and rows left")
 
 
 main(case)

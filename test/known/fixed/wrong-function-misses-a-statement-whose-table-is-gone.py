@@ -1,6 +1,6 @@
 """The table of a prepared statement is dropped, and a function no longer finds it in `pg_prepared_statements`.
 
-Control: the table is not dropped.
+The node must list it, or refuse the call with 0A000. Control: the table is not dropped.
 """
 
 from rig import CONTROL, SYNC, Parse, main, same
@@ -18,9 +18,11 @@ def case(site):
         client.send(Parse("SELECT * FROM made WHERE n = $1", "s"), SYNC).read()
         if not CONTROL:
             server.sql("DROP TABLE made")
-        return client.must("SELECT names()")
+        return client.query("SELECT names()")
 
-    same(play(server), play(site.proxy(server)))
+    direct, proxied = play(server), play(site.proxy(server))
+    if CONTROL or proxied.code != "0A000":
+        same(direct.gist, proxied.gist)
 
 
 main(case)

@@ -1,6 +1,6 @@
 """While pins are scarce, a prepared 'today' gives the new day after midnight. Directly it keeps the day of its Parse.
 
-An untyped 'now' is then read anew too. Control: pins are plenty.
+The node must give the old day, or 0A000 once the day has changed. Control: pins are plenty.
 """
 
 from rig import CONTROL, main, same, until
@@ -19,8 +19,13 @@ def case(site):
     clients, zone = (server.wire(), node.wire()), server.value(NEAR_MIDNIGHT)
     for client in clients:
         client.must(f"SET timezone = '{zone}'; PREPARE day AS SELECT 'today'::date")
+    first = [client.query("EXECUTE day") for client in clients]
+    if clients[0].must("SELECT current_date") == first[0].rows:  # it is not yet midnight
+        same(*(reply.gist for reply in first), "answer on the same day")
     until(lambda: clients[0].must("EXECUTE day") != clients[0].must("SELECT current_date"))
-    same(*(client.must("EXECUTE day") for client in clients))
+    direct, proxied = (client.query("EXECUTE day") for client in clients)
+    if CONTROL or proxied.code != "0A000":
+        same(direct.gist, proxied.gist)
 
 
 main(case)

@@ -1,0 +1,72 @@
+package classify
+
+import (
+	"regexp"
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+)
+
+// These look at a text as a whole. Each errs on the safe side, as its comment says.
+
+// UnqualifiedNames returns each name of a text that follows no dot, once. Keywords and columns are among them.
+func UnqualifiedNames(sql []byte, d sqltext.Dialect) (names []string) {
+	lexer, qualified, met := sqltext.NewLexer(sql, d), false, map[string]bool{}
+	for t := lexer.Next(); t.Kind != sqltext.EOF; qualified, t = lexer.Is(t, "."), lexer.Next() {
+		if name, ok := lexer.Ident(t); ok && !qualified && !met[name] {
+			names, met[name] = append(names, name), true
+		}
+	}
+	return names
+}
+
+var (
+	givesName      = regexp.MustCompile(`(?i)\b(create|rename|do|call)\b|\binto\s+(temp|local|global|pg_temp)`)
+	givesUnspelled = regexp.MustCompile(`(?i)\b(rename|view|sequence|serial|identity|pg_temp)\b`)
+	returning      = regexp.MustCompile(`(?i)\breturning\b`)
+)
+
+// MayGiveName reports whether a text may give a name to a temporary object.
+func MayGiveName(sql []byte) bool { return givesName.Match(sql) }
+
+// MayGiveUnspelledName reports whether it may do so other than by CREATE TEMP or INTO TEMP of that name.
+func MayGiveUnspelledName(sql []byte) bool { return givesUnspelled.Match(sql) }
+
+// MayReturn reports whether a write may have a RETURNING clause.
+func MayReturn(sql []byte) bool { return returning.Match(sql) }
+
+// listingWords are all that a query of the prepared statements' names may have, beside constants and punctuation.
+var listingWords = []string{
+	"select", "name", "from", "pg_catalog", "pg_prepared_statements", "where", "exists", "count", "and", "or", "not", "in", "like", "order", "by", "limit",
+}
+
+// ListsOnlyNames reports whether a text surely reads nothing of pg_prepared_statements but the names.
+func ListsOnlyNames(sql []byte, d sqltext.Dialect) bool {
+	named, starts := false, true
+	for c, before := newCursor(sql, d), ""; c.tok.Kind != sqltext.EOF; {
+		word, isWord := c.lexer.Ident(c.tok)
+		switch {
+		case c.is("set") && starts: // such a command reads nothing
+			for !c.atEnd() {
+				c.advance()
+			}
+			continue
+		case c.take("count", "(", "*", ")"):
+			continue
+		case c.take("as"):
+			if c.advance(); c.is("(") { // it renames the columns
+				return false
+			}
+			continue
+		case c.is("*"), isWord && !slices.Contains(listingWords, word):
+			return false
+		case word == "pg_prepared_statements" && before != "from": // it stands for a whole row
+			return false
+		case word == "pg_catalog" && c.take("pg_catalog", "."):
+			continue
+		}
+		named, before, starts = named || word == "pg_prepared_statements", word, c.is(";")
+		c.advance()
+	}
+	return named
+}
