@@ -23,7 +23,11 @@ func (p *Pool) Ready() error {
 }
 
 // Down reports whether no primary answers at all. One that refuses the proxy's own login is not down.
-func (p *Pool) Down() bool { return locked(p, p.gate.Down) }
+func (p *Pool) Down() bool {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.gate.Down()
+}
 
 // Available is Ready, but also fails while no statement can get a backend.
 func (p *Pool) Available() error {

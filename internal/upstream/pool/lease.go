@@ -23,7 +23,11 @@ type Lease struct {
 func (l *Lease) Opened() time.Time { return l.slot.Opened() }
 
 // Lent reports whether the lease has a place that is kept for other logins.
-func (l *Lease) Lent() bool { return locked(l.pool, l.slot.Lent) }
+func (l *Lease) Lent() bool {
+	l.pool.mu.Lock()
+	defer l.pool.unlock()
+	return l.slot.Lent()
+}
 
 // Release returns a backend that is at ReadyForQuery outside a transaction. One
 // that is pinned, has listened, has failed or has unread input is closed.

@@ -119,7 +119,7 @@ func (p *Pool) unlock() {
 	}
 }
 
-// locked returns what read does under p.mu.
+// locked returns what read does under p.mu. Inlined into another package it allocates, so it is for calls that are rare.
 func locked[T any](p *Pool, read func() T) T {
 	p.mu.Lock()
 	defer p.unlock()
@@ -164,15 +164,25 @@ func (p *Pool) configure(config Config) {
 func (p *Pool) connectTimeout() time.Duration { return p.upstream.Config().ConnectTimeout }
 
 // Limit returns how many leases of a class one login can hold at once. It changes with the budget.
-func (p *Pool) Limit(class Class) int { return locked(p, func() int { return p.ledger.Limit(class) }) }
+func (p *Pool) Limit(class Class) int {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.ledger.Limit(class)
+}
 
 // Patience returns how long a request of a class may wait.
 func (p *Pool) Patience(class Class) time.Duration {
-	return locked(p, func() time.Duration { return p.ledger.Patience(class) })
+	p.mu.Lock()
+	defer p.unlock()
+	return p.ledger.Patience(class)
 }
 
 // Needed reports whether a client that could give up its backend should: another waits, or the pool is paused or too large.
-func (p *Pool) Needed() bool { return locked(p, p.ledger.Needed) }
+func (p *Pool) Needed() bool {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.ledger.Needed()
+}
 
 // NoteStrain says that the server has more work than it can do just now.
 func (p *Pool) NoteStrain() { p.tell(ledger.Overloaded{}) }
