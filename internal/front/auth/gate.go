@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
@@ -253,6 +254,9 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 	found, err := a.authenticate(ctx, backend.Login{Database: to.database, User: s.user}, to.console)
 	if err != nil {
 		return nil, nil, err
+	}
+	if !to.console && backend.WholeStartup(s.params).SlowsConnectionCheck() {
+		return nil, nil, settings.RefuseConnectionCheck().WithSeverity("FATAL")
 	}
 	login := backend.Login{Database: to.database, User: s.user, Defaults: found.defaults}
 	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.stamp.Triggered, PostgresJS: s.postgresJS, Balanced: a.balanced}

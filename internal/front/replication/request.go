@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -42,7 +45,7 @@ func (l *logical) answer(ctx context.Context) error {
 		k = kindOf(body)
 	}
 	l.noteRequest(ctx, k, body)
-	succeeded, err := l.run(ctx, k)
+	succeeded, err := l.run(ctx, k, l.vet(body))
 	if err != nil {
 		return err
 	}
@@ -60,9 +63,21 @@ func (l *logical) answer(ctx context.Context) error {
 	return l.release(wire.AppendReadyForQuery(nil, l.tx))
 }
 
-// run takes a request up to its end, but for what it holds back.
-func (l *logical) run(ctx context.Context, k kind) (succeeded bool, err error) {
-	if k != inert {
+// vet returns why a request must not run, if its own text shows that.
+func (l *logical) vet(body []byte) error {
+	if !bytes.Contains(bytes.ToLower(body), []byte(settings.ConnectionCheck)) {
+		return nil
+	}
+	query := plain.Query(bytes.TrimSuffix(body, []byte{0}), sqltext.DialectOf(l.conn.Param))
+	if new(plain.Prover).Prove(&query, nil, func() []string { return []string{plain.Unknown} }).Kinds.Has(plain.Unwatches) {
+		return settings.RefuseConnectionCheck()
+	}
+	return nil
+}
+
+// run takes a request up to its end, but for what it holds back. With a refusal, it only fails it.
+func (l *logical) run(ctx context.Context, k kind, refusal error) (succeeded bool, err error) {
+	if err = refusal; err == nil && k != inert {
 		err = l.enter(ctx)
 	}
 	if k == reads && l.tx == wire.TxIdle && !l.barrier.StandbyNamed(ctx, l.conn) { // then a barrier waits for nobody

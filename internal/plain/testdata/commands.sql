@@ -111,3 +111,11 @@ CREATE SEQUENCE s;
 ? owner | CREATE FUNCTION pg_temp.f(x text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE x; END'
 ? owner | CREATE FUNCTION f() RETURNS void LANGUAGE c AS 'lib', 'f'
 ? listed Plans | VACUUM (ANALYZE) t; ANALYZE
+
+? Unwatches | SET client_connection_check_interval = '1h'
+? Unwatches | SET LOCAL "Client_Connection_Check_Interval" TO 0
+? Unwatches | SELECT set_config('client_connection_check_interval', now()::text, true)
+? Unwatches | DO $$BEGIN EXECUTE 'SET client_connection_check_interval = 2000'; END$$
+? -Unwatches | SET client_connection_check_interval = '500ms'
+? -Unwatches | RESET client_connection_check_interval
+? -Unwatches | ALTER ROLE postgres SET client_connection_check_interval = '1h'

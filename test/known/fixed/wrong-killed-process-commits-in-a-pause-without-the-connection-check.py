@@ -17,7 +17,7 @@ def case(site):
     node, holder = site.proxy(server), server.wire()
     clients = {"setting": node.wire(), "replication": node.wire(**{} if CONTROL else {"replication": "database"})}
     if not CONTROL:
-        clients["setting"].must("SET client_connection_check_interval = '30s'")
+        assert clients["setting"].query("SET client_connection_check_interval = '30s'").code in (None, "0A000")
     holder.must("BEGIN; LOCK t IN SHARE MODE")
     for name, client in clients.items():
         client.send(Query(f"INSERT INTO t SELECT '{name}' FROM generate_series(1, 1)"))

@@ -8,7 +8,7 @@ Control: two ordinary clients with no such setting.
 
 import time
 
-from rig import CONTROL, Query, expect, main, until
+from rig import CONTROL, Query, Refused, expect, main, until
 
 
 def case(site):
@@ -17,11 +17,17 @@ def case(site):
     node, holder = site.proxy(server), server.wire()
     clients = {"setting": node.wire(), "replication": node.wire(**{} if CONTROL else {"replication": "database"})}
     if not CONTROL:
-        clients["setting"].must("SET client_connection_check_interval = '1h'")
+        assert clients["setting"].query("SET client_connection_check_interval = '1h'").code in (None, "0A000")
+        assert clients["replication"].query("SET client_connection_check_interval = '1h'").code in (None, "0A000")
+        for name, startup in ("parameter", {"client_connection_check_interval": "0"}), ("option", {"options": "-e --client-connection-check-interval=1h"}):
+            try:
+                clients[name] = node.wire(**startup)
+            except Refused as refusal:
+                assert refusal.args[0].code == "0A000"
     holder.must("BEGIN; LOCK t IN SHARE MODE")
     for name, client in clients.items():
         client.send(Query(f"INSERT INTO t SELECT '{name}' FROM generate_series(1, 1)"))
-    until(lambda: server.value("SELECT count(*) FROM pg_locks WHERE NOT granted") == "2")
+    until(lambda: server.value("SELECT count(*) FROM pg_locks WHERE NOT granted") == str(len(clients)))
     time.sleep(1.5)
     node.process.kill(), node.process.wait()
     node.env["XDG_STATE_HOME"] = f"{site.dir}/empty"
