@@ -50,7 +50,7 @@ func (n *node) watchDeaf(deaf []int) {
 			return
 		}
 		for _, u := range n.upstreams { // after a failure the next round tries again
-			if u.hosts.FindRivals(ctx).Unpromoted {
+			if len(u.hosts.Memory().Writers()) > 0 {
 				_ = n.expel(ctx)
 			} else if u.pool.Down() && !u.hosts.Config().Standby {
 				_ = n.expelStrays(ctx, deaf, u.name, func() primary.Place { return u.hosts.Memory().Place })

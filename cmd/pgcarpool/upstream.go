@@ -49,9 +49,7 @@ func (n *node) newUpstream(cfg *config.Config, among int, inherited map[string]l
 	if u.hosts, err = primary.NewUpstream(cfg.Backend, u.log); err != nil {
 		return nil, err
 	}
-	if u.recall(inherited); !cfg.Backend.Standby {
-		u.hosts.KeepRegister()
-	}
+	u.recall(inherited)
 	u.hosts.SetHerald(n.herald(u.name))
 	if u.pool, err = pool.New(cfg.Pool, u.hosts, u.metrics, u.log); err != nil {
 		return nil, err

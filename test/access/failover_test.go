@@ -48,7 +48,7 @@ func (f footing) third(addr string) []string {
 // settle goes just before the fault.
 func (f footing) settle(t *testing.T, s site) {
 	if f == caughtUp {
-		awaitCheck(t, s.admin)
+		harness.AwaitCheck(t, s.admin)
 		awaitStandby(t, s)
 	}
 }

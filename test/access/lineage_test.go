@@ -15,19 +15,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-// awaitCheck waits until a node has made a whole health check of the server since the call.
-func awaitCheck(t *testing.T, server harness.Target) {
-	t.Helper()
-	c := server.Dial(t)
-	defer c.Close()
-	for range 2 { // a census follows a check
-		since := value(c, "SELECT now()")
-		harness.Eventually(t, "a health check", func() bool {
-			return value(c, "SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE 'pgcarpool node %' AND query LIKE '%Prepares%' AND query_start > '"+since+"'") != "0"
-		})
-	}
-}
-
 // dynasty is a node whose hosts are relays, behind which servers are copied, promoted, crashed and restored.
 type dynasty struct {
 	t       *testing.T
@@ -56,7 +43,7 @@ func newDynasty(t *testing.T) *dynasty {
 		d.hosts, addrs = append(d.hosts, link), append(addrs, link.Addr())
 	}
 	d.hosts[0].SetTarget(s.Addr)
-	d.proxy = harness.StartProxy(t, hostsURL(addrs...))
+	d.proxy = harness.StartProxyOn(t, addrs[0], hostsURL(addrs...))
 	d.console = s.console(d.proxy).Dial(t)
 	return d
 }
@@ -104,6 +91,7 @@ func (d *dynasty) succeed(next *localpg.Server, host int, change func()) {
 	d.primary, d.hosts = next, d.hosts[host:]
 	d.hosts[0].SetTarget(next.Addr)
 	harness.Eventually(d.t, "the node to find the primary", func() bool {
+		d.proxy.UseIfAsked(d.t, d.hosts[0].Addr())
 		return generation(d.t, d.proxy) > before && try(superuserAt(d.proxy.Addr)) == "ok"
 	})
 }
@@ -150,7 +138,7 @@ var dynastySteps = map[string]func(*testing.T, *dynasty){
 		copied := d.newCopy()
 		harness.Must(t, copied.Restart(t.Context()))
 		d.hosts[1].SetTarget(copied.Addr)
-		awaitCheck(t, superuserAt(d.primary.Addr))
+		harness.Eventually(t, "the node to stop", func() bool { return strings.Contains(d.proxy.Objection(), "both take writes") })
 		d.restart()
 		d.write()
 		harness.Must(t, copied.Crash())
@@ -167,7 +155,7 @@ var dynastySteps = map[string]func(*testing.T, *dynasty){
 	"restore that was looked at first": func(t *testing.T, d *dynasty) {
 		old, backup := d.primary, d.newCopy()
 		d.write()
-		awaitCheck(t, superuserAt(old.Addr))
+		harness.AwaitCheck(t, superuserAt(old.Addr))
 		d.succeed(backup, 0, func() {
 			harness.Must(t, old.Crash())
 			harness.Must(t, backup.Restart(t.Context()))
@@ -259,7 +247,7 @@ func TestReaderOfALostCommitIsEnded(t *testing.T) {
 	expect(t, "rows", value(c, "SELECT count(*) FROM t"), "2")
 	harness.Must(t, s.Crash())
 	harness.Must(t, standby.Promote(t.Context()))
-	proxy.AwaitLog(t, "timeline=2")
+	harness.Eventually(t, "the node to move", func() bool { return generation(t, proxy) > 1 || proxy.UseIfAsked(t, standby.Addr) })
 	expect(t, "the next insert failed", c.Query(insert).Failed(), true)
 	expect(t, "its row", s.admin.Via(standby.Addr).Value(t, "SELECT count(*) FROM t WHERE author = 'app'"), "0")
 }

@@ -34,7 +34,7 @@ func TestFailoverIsFollowedWithAReloadedPassword(t *testing.T) {
 		file := writeFile(t, "password", "old\n")
 		link, _ := startRelay(t, s)
 		link.SetTarget(harness.FreeAddr(t))
-		proxy := harness.StartProxy(t, strings.Replace(hostsURL(s.Addr, link.Addr()), "postgres@", "carpool@", 1), "--upstream-password-file", file)
+		proxy := harness.StartProxy(t, strings.Replace(hostsURL(s.Addr, link.Addr()), "postgres@", "carpool@", 1), "--upstream-fenced", "--upstream-password-file", file)
 		s.exec(t, "ALTER ROLE carpool PASSWORD 'new'")
 		standby := startStandby(t, s)
 		link.SetTarget(standby.Addr)

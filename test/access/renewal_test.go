@@ -34,7 +34,7 @@ func TestFailoverIsFollowedWithARenewedTokenAndNoSignal(t *testing.T) {
 	file := writeFile(t, "token", "old")
 	link, _ := startRelay(t, s)
 	link.SetTarget(harness.FreeAddr(t))
-	proxy := harness.StartProxy(t, strings.Replace(hostsURL(s.Addr, link.Addr()), "postgres@", "plain@", 1), "--upstream-password-file", file)
+	proxy := harness.StartProxy(t, strings.Replace(hostsURL(s.Addr, link.Addr()), "postgres@", "plain@", 1), "--upstream-fenced", "--upstream-password-file", file)
 	s.exec(t, "ALTER ROLE plain PASSWORD 'new'")
 	writeFile(t, file, "new")
 	standby := startStandby(t, s)

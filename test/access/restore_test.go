@@ -41,7 +41,7 @@ func TestNothingLearntOutlivesARestore(t *testing.T) {
 		harness.Must(t, backup.Shutdown())
 
 		inTransaction(t, s.admin, releaseID, fmt.Sprintf(release, "real", "lower(who)"))
-		proxy := harness.StartProxy(t, hostsURL(s.Addr, backup.Addr))
+		proxy := harness.StartProxyOn(t, s.Addr, hostsURL(s.Addr, backup.Addr))
 		c := s.admin.Via(proxy.Addr).Dial(t)
 		play := func(admin harness.Target) (amount, tenant string) {
 			id := c.Do(harness.Extended(pay, "1234567.89")).Rows()
@@ -58,6 +58,7 @@ func TestNothingLearntOutlivesARestore(t *testing.T) {
 		harness.Must(t, backup.Promote(t.Context()))
 		restored := s.admin.Via(backup.Addr)
 		inTransaction(t, restored, releaseID, fmt.Sprintf(release, "numeric", "set_config('app.tenant', who, false)"))
+		proxy.Use(t, backup.Addr)
 		expect(t, "a client from before the restore", strings.Contains(c.Next(), "57P01"), true)
 		proxy.AwaitReady(t)
 		c = s.admin.Via(proxy.Addr).Dial(t)

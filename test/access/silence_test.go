@@ -45,7 +45,7 @@ func TestMovedAddressIsTriedThoughTheCheckWasAcknowledged(t *testing.T) {
 	standby := startStandby(t, s)
 	link, upstream := startRelay(t, s)
 	proxy := harness.StartProxy(t, upstream, endless...)
-	awaitCheck(t, s.admin)
+	harness.AwaitCheck(t, s.admin)
 	rule, hit := faultlink.Once(func(m faultlink.Message) bool { return m.Is(faultlink.ToClient, 'D') }, faultlink.Action{Then: faultlink.Freeze})
 	link.SetRule(rule)
 	harness.Must(t, (<-hit).Blackhole())
@@ -65,7 +65,7 @@ func TestHiccupLeadsToNoCopyThatWasPromotedEarlier(t *testing.T) {
 	link, _ := startRelay(t, s)
 	other, _ := startRelay(t, s)
 	other.SetTarget(harness.FreeAddr(t))
-	proxy := harness.StartProxy(t, hostsURL(link.Addr(), other.Addr()), endless...)
+	proxy := harness.StartProxyOn(t, link.Addr(), hostsURL(link.Addr(), other.Addr()), endless...)
 	c := s.app.Via(proxy.Addr).Dial(t)
 	var visits atomic.Int64
 	other.SetRule(func(m faultlink.Message) faultlink.Action {
@@ -80,5 +80,7 @@ func TestHiccupLeadsToNoCopyThatWasPromotedEarlier(t *testing.T) {
 	defer thaw()
 	harness.Eventually(t, "the node to see the copy", func() bool { return visits.Load() > 2 || generation(t, proxy) > 1 })
 	thaw()
+	expect(t, "generation", generation(t, proxy), 1)
+	proxy.Use(t, link.Addr())
 	expect(t, "the host in use", value(c, where), s.Addr)
 }

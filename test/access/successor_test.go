@@ -15,7 +15,9 @@ func TestNodeLeavesAFencedPrimaryOnlyForItsSuccessor(t *testing.T) {
 		standby, stranger := startStandby(t, s), harness.StartPostgres(t, localpg.Options{Install: s.Install})
 		f.prepare(t, s)
 		harness.Must(t, stranger.Shutdown())
-		proxy := harness.StartProxy(t, hostsURL(slices.Concat([]string{s.Addr}, f.third(stranger.Addr), []string{standby.Addr})...))
+		proxy := harness.NewProxy(t, hostsURL(slices.Concat([]string{s.Addr}, f.third(stranger.Addr), []string{standby.Addr})...))
+		proxy.Start(t)
+		harness.Eventually(t, "the node to start", func() bool { return proxy.Ready() || proxy.UseIfAsked(t, s.Addr) })
 		harness.Must(t, stranger.Restart(t.Context()))
 		c := s.app.Via(proxy.Addr).Dial(t)
 		expect(t, "the host in use", value(c, where), s.Addr)
@@ -57,6 +59,7 @@ func followsSwitchover(t *testing.T, setup, params string) {
 		f.settle(t, s)
 		awaitStandby(t, s)
 		harness.Must(t, standby.Promote(t.Context()))
+		proxy.Use(t, standby.Addr) // it cannot see the fence
 		harness.Eventually(t, "the node to use the new primary", func() bool {
 			return s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE usename = 'app'") == "0"
 		})
@@ -118,7 +121,7 @@ func TestFullPrimaryIsNotTakenForAFencedOne(t *testing.T) {
 	t.Parallel()
 	const setup = "CREATE ROLE carpool LOGIN; REVOKE EXECUTE ON FUNCTION pg_control_system() FROM PUBLIC"
 	s, other := newSite(t, localpg.Options{}, setup), newSite(t, localpg.Options{}, setup)
-	proxy := harness.StartProxy(t, strings.Replace(hostsURL(s.Addr, other.Addr), "postgres@", "carpool@", 1))
+	proxy := harness.StartProxyOn(t, s.Addr, strings.Replace(hostsURL(s.Addr, other.Addr), "postgres@", "carpool@", 1))
 	s.exec(t, "ALTER ROLE carpool CONNECTION LIMIT 0")
 	s.exec(t, "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE usename = 'carpool'")
 	harness.Eventually(t, "the node to dial", func() bool { return dials(t, proxy, "refused") > 0 || generation(t, proxy) > 1 })

@@ -14,7 +14,7 @@ func TestRestartMovesNoNodeToAnUnrelatedCluster(t *testing.T) {
 	eachSite(t, func(t *testing.T, s site) {
 		other := newSite(t, localpg.Options{Install: s.Install})
 		harness.Must(t, other.Shutdown())
-		proxy := harness.StartProxy(t, hostsURL(s.Addr, other.Addr), "--park-timeout=10m", "--backend-wait=10m")
+		proxy := harness.StartProxyOn(t, s.Addr, hostsURL(s.Addr, other.Addr), "--park-timeout=10m", "--backend-wait=10m")
 		harness.Must(t, other.Restart(t.Context()))
 		c := s.app.Via(proxy.Addr).Dial(t)
 		const draw = "INSERT INTO t (n) VALUES (1) RETURNING id"
@@ -43,7 +43,7 @@ func awaitSearches(t *testing.T, proxy *harness.Proxy) {
 
 func TestNodeStartsOnNeitherOfTwoUnrelatedClusters(t *testing.T) {
 	s, other := oneSite(t), newSite(t, localpg.Options{})
-	const cause = "writable servers of different clusters"
+	const cause = "both take writes, and are of different clusters"
 	url := hostsURL(s.Addr, other.Addr)
 	if out, err := exec.Command(harness.Binary(t), "check", "--upstream", url).CombinedOutput(); err == nil || !strings.Contains(string(out), cause) {
 		t.Errorf("check: %v\n%s", err, out)

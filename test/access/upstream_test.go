@@ -51,7 +51,9 @@ func TestFailover(t *testing.T) {
 	eachFailover(t, func(t *testing.T, s site, f footing) {
 		standby := startStandby(t, s)
 		f.prepare(t, s)
-		proxy := harness.StartProxy(t, hostsURL(append(f.third(harness.FreeAddr(t)), standby.Addr, s.Addr)...))
+		proxy := harness.NewProxy(t, hostsURL(append(f.third(harness.FreeAddr(t)), standby.Addr, s.Addr)...))
+		proxy.Start(t)
+		harness.Eventually(t, "the node to start", func() bool { return proxy.Ready() || proxy.UseIfAsked(t, s.Addr) })
 		clients := dialMany(t, s.app.Via(proxy.Addr), 3)
 		expect(t, "the host in use", value(clients[0], where), s.Addr)
 		expect(t, "insert", value(clients[0], insert), "app")

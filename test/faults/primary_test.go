@@ -51,6 +51,7 @@ func TestPrimaryRestart(t *testing.T) {
 		for _, stop := range []func() error{r.pg.Shutdown, r.pg.Crash} {
 			inTransaction, during := r.dial(), r.dial()
 			inTransaction.MustQuery(r, "BEGIN; INSERT INTO plain (token) VALUES ('never committed')")
+			harness.AwaitCheck(r, r.pg.Admin())
 			harness.Must(r, stop())
 			r.awaitUnready()
 			a := r.send(during, insertPlain)
@@ -74,6 +75,7 @@ func TestRowIsRefusedWhilePrimaryIsDown(t *testing.T) {
 	eachOwnServer(t, nil, func(r *rig) {
 		known, unknown := r.dial(), r.dial()
 		r.insertMerged(known)
+		harness.AwaitCheck(r, r.pg.Admin())
 		harness.Must(r, r.pg.Crash())
 		r.awaitUnready()
 		for _, a := range []*attempt{r.send(known, insertPlain), r.send(unknown, insertKeyed, 1)} {
@@ -201,7 +203,7 @@ func (r *rig) awaitMerging(c *harness.Client) {
 func TestReadOnlyDatabase(t *testing.T) {
 	eachOwnServer(t, nil, func(r *rig) {
 		idle := r.newIdler()
-		choosy := harness.StartProxy(r, r.db.Via(r.pg.Addr+","+harness.FreeAddr(r)).URL())
+		choosy := harness.StartProxyOn(r, r.pg.Addr, r.db.Via(r.pg.Addr+","+harness.FreeAddr(r)).URL())
 		setReadOnly := func(value string) {
 			r.db.Exec(r, "ALTER SYSTEM SET default_transaction_read_only = "+value, "SELECT pg_reload_conf()")
 			harness.Eventually(r, "the reload", func() bool { return r.db.Value(r, "SHOW transaction_read_only") == value })

@@ -25,6 +25,8 @@ type Proxy struct {
 	Env    []string // added to the environment by Start
 	Stderr *os.File // if set, Start sends the log here, and Log is empty
 
+	Section string // the upstream that Objection is about, if the node has several
+
 	DefaultLimits bool // Start gives it the users' limits, not patientLimits
 
 	logPath string

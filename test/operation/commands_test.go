@@ -42,7 +42,7 @@ func TestExplain(t *testing.T) {
 		wantRun(t, explain(insertEvent), 0, "Merged", `INSERT INTO "public"."events"`)
 		wantRun(t, explain("INSERT INTO events (n) VALUES ($1)"), 0, "Merged")
 		twoHosts := strings.Replace(db.With("default_transaction_read_only", "off").URL(), "@", "@"+harness.FreeAddr(t)+",", 1)
-		wantRun(t, []string{"explain", "--upstream", twoHosts, insertEvent}, 0, "Merged")
+		wantRun(t, []string{"explain", "--upstream", twoHosts, "--upstream-fenced", insertEvent}, 0, "Merged")
 		wantRun(t, explain("INSERT INTO audited VALUES (1)"), 2, "Not merged", "audit_trail", "Hint:")
 		wantRun(t, explain("--set", "search_path=app, public", "INSERT INTO audited VALUES (1)"), 0, `"app"."audited"`)
 		wantRun(t, explain("--set", "client_encoding=SJIS", insertEvent), 2, "Not merged", "encoding")

@@ -94,7 +94,7 @@ func TestEveryListedCommandRunsInPsqlAndIsDocumented(t *testing.T) {
 	}
 	for _, command := range commands {
 		wantMentions(t, manual, "`"+command+"`")
-		sql := strings.NewReplacer(" [table]", "", " [upstream]", "", "pid", fmt.Sprint(victim.PID)).Replace(command)
+		sql := strings.NewReplacer(" [table]", "", " [upstream]", "", "pid", fmt.Sprint(victim.PID), "host:port", s.direct.Addr).Replace(command)
 		if out, err := exec.Command(harness.Installs(t)[0].Path("psql"), "-X", s.console.URL(), "-c", sql).CombinedOutput(); err != nil {
 			t.Errorf("%s: %v\n%s", sql, err, out)
 		}

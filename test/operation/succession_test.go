@@ -75,6 +75,7 @@ func (e *estate) newStandby() *localpg.Server {
 func (e *estate) configure() {
 	text := fmt.Sprintf("upstream = 'postgres://postgres@%s/postgres?sslmode=disable'\n", strings.Join(e.hosts, ","))
 	if e.home != nil {
+		e.Section = "own"
 		text = fmt.Sprintf("upstream = '%s'\n[upstreams.own]\ndatabases = ['shop']\n", e.home.URL) + text
 	}
 	writeFile(e.t, e.config, fmt.Sprintf("databases = [%s]\n", strings.Join(e.aliases, ","))+text)
@@ -121,6 +122,7 @@ func (e *estate) write(allStay bool) {
 // awaitPrimary waits until the newest process admits clients to it.
 func (e *estate) awaitPrimary() {
 	harness.Eventually(e.t, "the node to reach the primary", func() bool {
+		e.UseIfAsked(e.t, e.primary.Addr)
 		conn, err := pgconn.Connect(e.t.Context(), e.proxied.URL())
 		if err != nil {
 			return false
@@ -141,6 +143,9 @@ var estateSteps = map[string]func(e *estate) bool{
 		copied := e.newStandby()
 		e.apply("RELOAD")
 		harness.Must(e.t, copied.Promote(e.t.Context()))
+		if os.Getenv(olderBinaryEnv) == "" {
+			e.Use(e.t, e.primary.Addr)
+		}
 		e.apply("UPGRADE")
 		e.write(true)
 		harness.Must(e.t, copied.Crash())
@@ -155,8 +160,8 @@ var estateSteps = map[string]func(e *estate) bool{
 		harness.Must(e.t, e.primary.Restart(e.t.Context()))
 		wantRows(e.t, shopOn(e.primary).Rows(e.t, fmt.Sprint("SELECT n FROM ledger WHERE n >= ", e.rows)))
 		console.MustQuery(e.t, "RESUME")
-		e.collect(true)
 		e.awaitPrimary()
+		e.collect(true)
 		return true
 	},
 	"move by a reload": func(e *estate) bool {

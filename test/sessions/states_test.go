@@ -106,6 +106,7 @@ var faults = []fault{
 	{
 		name: "server crashed", timings: []timing{atRest, underWay}, spares: isIdlePortable,
 		strike: func(t *testing.T, s *faultStage, proceed func()) {
+			harness.AwaitCheck(t, s.server.Admin())
 			proceed()
 			harness.Must(t, s.server.Crash())
 			s.restart(t)

@@ -62,16 +62,19 @@ func (c *console) setBusy(commands int32) {
 	c.busy = commands
 }
 
+func (c *console) isOwnUser() bool { return c.user == c.upstreams[0].Backends.Own().User }
+
+func (c *console) isAdmin() bool {
+	admins := c.upstreams[0].cfg.Load().Users
+	return slices.Contains(admins, c.user) || len(admins) == 0 && c.isOwnUser()
+}
+
 func (c *console) authorize() bool {
 	if c.upstreams[0].outdated.Load() {
 		c.out = wire.Fatalf("57P01", "this console is from before an upgrade, and its settings are out of date; connect again").Append(c.out)
 		return false
 	}
-	admins := c.upstreams[0].cfg.Load().Users
-	if len(admins) == 0 {
-		admins = []string{c.upstreams[0].Backends.Own().User}
-	}
-	if slices.Contains(admins, c.user) {
+	if c.isAdmin() || c.isOwnUser() && c.upstreams[0].Backends.AwaitsOperator() { // no other role may be able to log in
 		return true
 	}
 	c.admin.log.Warn("console refused", "user", c.user)
@@ -152,8 +155,10 @@ func (c *console) query(ctx context.Context, body []byte) error {
 }
 
 func (c *console) run(ctx context.Context, cmd invocation) error {
-	if cmd.act != nil {
-		c.admin.log.Info("console command", "user", c.user, "command", cmd.name, "table", cmd.table, "upstream", cmd.upstream, "pid", cmd.pid)
+	if !c.isAdmin() && cmd.name != "USE" {
+		return wire.Errorf("42501", "role %q may send only USE to the pgcarpool console (admin-users)", c.user)
+	} else if cmd.act != nil {
+		c.admin.log.Info("console command", "user", c.user, "command", cmd.name, "table", cmd.table, "upstream", cmd.upstream, "pid", cmd.pid, "address", cmd.address)
 	}
 	result, err := c.spread(ctx, cmd)
 	if cmd.name == "PAUSE" {

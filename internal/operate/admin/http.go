@@ -63,7 +63,9 @@ func (a *Admin) ready(upstreams ...*upstream) error {
 	var causes []error
 	for _, u := range upstreams {
 		err := u.Backends.Available()
-		if u.Backends.Paused() {
+		if u.Backends.Paused() && err != nil && u.Backends.AwaitsOperator() {
+			err = fmt.Errorf("the node is paused, and %w", err)
+		} else if u.Backends.Paused() {
 			err = errors.New("the node is paused")
 		}
 		if err == nil || len(upstreams) == 1 {

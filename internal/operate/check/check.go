@@ -5,10 +5,10 @@ package check
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,14 +65,15 @@ func oneUpstream(ctx context.Context, cfg *config.Config, nodes int, log *slog.L
 	if err != nil {
 		return append(findings, subject("settings").is(Failed, "%v", err))
 	}
-	writable := upstream.FindRivals(ctx).Writable
 	db, err := inspect(ctx, upstream)
-	if err != nil {
+	if errors.Is(err, primary.ErrNeedsOperator) {
+		return append(findings, primaryChoice.is(Failed, "%v", err))
+	} else if err != nil {
 		return append(findings, subject("login").is(Failed, "%v", err))
 	}
 	findings = append(findings, db.login())
-	if len(writable) > 1 {
-		findings = append(findings, subject("primary").is(Failed, "%s all take writes, so nodes may store rows on different ones; stop or fence all but one", strings.Join(writable, " and ")))
+	if !db.standby && len(upstream.Hosts()) > 1 {
+		findings = append(findings, db.hosts(upstream))
 	}
 	findings = append(findings, logins(ctx, cfg, upstream, log)...)
 	if !db.standby {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/front/auth"
@@ -34,6 +35,7 @@ type database struct {
 	address string
 	version int
 	standby bool
+	blind   bool       // the proxy's login hides whether it is read-only
 	names   [][]string // of its databases; nil if they may not be read
 
 	Release             string
@@ -54,7 +56,7 @@ func inspect(ctx context.Context, upstream *primary.Upstream) (database, error) 
 		return database{}, err
 	}
 	defer conn.Quit()
-	db := database{own: upstream.Own(), address: upstream.Primary(), version: conn.Version, standby: upstream.Config().Standby}
+	db := database{own: upstream.Own(), address: upstream.Primary(), version: conn.Version, standby: upstream.Config().Standby, blind: conn.Blind()}
 	if _, err := upstream.Check(ctx, conn); err != nil {
 		return db, err
 	}
@@ -78,6 +80,26 @@ func (db database) login() Finding {
 		kind = "standby"
 	}
 	return s.is(OK, "role %q reaches database %q on the %s %s, PostgreSQL %s", db.own.User, db.own.Database, kind, db.address, db.Release)
+}
+
+const primaryChoice subject = "primary"
+
+// hosts is about the others, once the primary has been chosen as serve would.
+func (db database) hosts(upstream *primary.Upstream) Finding {
+	const s = primaryChoice
+	m := upstream.Memory()
+	silent := slices.DeleteFunc(upstream.Hosts(), func(address string) bool { return address == m.Address || m.Others[address].Started != "" })
+	switch {
+	case db.blind:
+		return s.is(Failed, "role %q or the URL sets default_transaction_read_only, which hides a fence, so a switchover would stop the nodes; remove that setting", db.own.User)
+	case len(m.Writers()) > 0:
+		return s.is(Warning, "another node uses %s, but %s takes writes too; stop that, or rebuild it as a standby", m.Address, strings.Join(m.Writers(), " and "))
+	case len(silent) > 0 && !upstream.Config().Fenced:
+		return s.is(Warning, "another node uses %s, but %s does not answer, so a restart of the primary or of all nodes will need USE on the console", m.Address, strings.Join(silent, " and "))
+	case len(silent) > 0:
+		return s.is(Warning, "%s does not answer; by upstream-fenced, it has not replaced %s", strings.Join(silent, " and "), m.Address)
+	}
+	return s.is(OK, "only %s takes writes, and no standby is ahead of it", m.Address)
 }
 
 func (db database) routes(routes []auth.Route) (findings []Finding) {

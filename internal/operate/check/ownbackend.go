@@ -7,10 +7,11 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/options"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // ownBackends tests the roles in own-backend, and says how many of their clients fit a node with so many backends.
-func ownBackends(ctx context.Context, upstream *backend.Upstream, roles []string, backends int) (findings []Finding) {
+func ownBackends(ctx context.Context, upstream *primary.Upstream, roles []string, backends int) (findings []Finding) {
 	const s subject = "own-backend"
 	if len(roles) == 0 {
 		return nil

@@ -12,13 +12,14 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.UnitMain(m) }
 
 func dial(t *testing.T, pg *harness.Postgres, kind backend.Kind) *backend.Conn {
-	upstream, err := backend.NewUpstream(backend.DefaultConfig(pg.URL), slog.New(slog.DiscardHandler))
+	upstream, err := primary.NewUpstream(backend.DefaultConfig(pg.URL), slog.New(slog.DiscardHandler))
 	harness.Must(t, err)
 	conn, err := upstream.Dial(t.Context(), upstream.Own(), kind)
 	harness.Must(t, err)
@@ -70,7 +71,7 @@ func TestConfigureFromAnySettingsToAnyOther(t *testing.T) {
 func TestConfigureLeavesARoleThatMayNotSetConfig(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		db := pg.NewDatabase(t, "REVOKE ALL ON FUNCTION set_config FROM PUBLIC")
-		upstream, err := backend.NewUpstream(backend.DefaultConfig(db.URL()), slog.New(slog.DiscardHandler))
+		upstream, err := primary.NewUpstream(backend.DefaultConfig(db.URL()), slog.New(slog.DiscardHandler))
 		harness.Must(t, err)
 		conn, err := upstream.Dial(t.Context(), upstream.Own(), backend.General)
 		harness.Must(t, err)
@@ -118,7 +119,7 @@ func TestBackendThatIsNotReadOutlastsTheSilence(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		config := backend.DefaultConfig(pg.URL)
 		config.SessionSilence = 2 * time.Second
-		upstream, err := backend.NewUpstream(config, slog.New(slog.DiscardHandler))
+		upstream, err := primary.NewUpstream(config, slog.New(slog.DiscardHandler))
 		harness.Must(t, err)
 		conn, err := upstream.Dial(t.Context(), upstream.Own(), backend.General)
 		harness.Must(t, err)

@@ -32,7 +32,7 @@ func connect(ctx context.Context, of *atomic.Pointer[target], h host, directTLS 
 	stream := socket.NewStream(dialled.(link))
 	raw := quick{dialled.(link), &inlet{socket: stream}, stream}
 	c := &Conn{channel: channel{stream: raw, raw: raw, host: h, target: of, directTLS: directTLS}}
-	c.server.address = h.address
+	c.Address = h.address
 	if c.probe, err = newProbe(c.raw); err == nil {
 		err = c.setSilence(silence, General)
 	}

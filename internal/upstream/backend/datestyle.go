@@ -16,8 +16,8 @@ var (
 )
 
 // PartialDateStyle returns the startup parameters that decide a login's DateStyle, if they may leave a part of it to the server.
-func (u *Upstream) PartialDateStyle(login Login) (deciding Startup, partial bool) {
-	params := startupParams(u.target.Load(), login, settings.Set{}, 0)
+func (d *Dialer) PartialDateStyle(login Login) (deciding Startup, partial bool) {
+	params := startupParams(d.target.Load(), login, settings.Set{}, 0)
 	if !dateOptions.MatchString(params[paramOptions]) {
 		delete(params, paramOptions)
 	}

@@ -81,7 +81,7 @@ func (d *Defaults) SameDatabase(other *Defaults) bool {
 
 // RoleExists asks c whether d's role is still there, by whatever name.
 func (d *Defaults) RoleExists(ctx context.Context, c *Conn) bool {
-	rows, err := c.Script(ctx, alike+"SELECT "+d.role+"::oid::regrole::text <> '"+d.role+"'") // an absent one prints as its OID
+	rows, err := c.Script(ctx, Alike+"SELECT "+d.role+"::oid::regrole::text <> '"+d.role+"'") // an absent one prints as its OID
 	return err == nil && len(rows) == 1 && rows[0][0] == "t"
 }
 

@@ -30,14 +30,9 @@ OR pg_catalog.has_function_privilege(715::pg_catalog.oid, 'EXECUTE') AND pg_cata
 
 // Barrier makes all earlier commits on a server durable, by a durable commit that changes nothing: the disk and the
 // standbys take the log in order. run must send a simple Query to an idle backend, and watch for an UndurableNotice.
-func Barrier(run func(sql string) error) error { return flushLog(DurableCondition, run) }
-
-// locallyDurable is DurableCondition for the disk alone.
-const locallyDurable = "pg_catalog.set_config('synchronous_commit', 'local', true) IS NOT NULL"
-
-func flushLog(condition string, run func(sql string) error) (err error) {
+func Barrier(run func(sql string) error) (err error) {
 	for _, write := range traceless {
-		sql := Undeferred + "; SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; SET LOCAL exit_on_error = off; " + write + "; SELECT WHERE " + condition
+		sql := Undeferred + "; SET LOCAL statement_timeout = 0; SET LOCAL lock_timeout = 0; SET LOCAL exit_on_error = off; " + write + "; SELECT WHERE " + DurableCondition
 		if err = run(sql); wire.HasCode(err, "25006") { // the role is read-only by default
 			err = run("SET transaction_read_only = off; " + sql)
 		}

@@ -9,7 +9,7 @@ func (c *Conn) readIdentity() error {
 	if c.Method != Trust || !c.TellsIdentity() {
 		return nil
 	}
-	rows, err := c.insist(wire.AppendQuery(nil, alike+"SELECT 1 WHERE SYSTEM_USER IS NULL"))
+	rows, err := c.insist(wire.AppendQuery(nil, Alike+"SELECT 1 WHERE SYSTEM_USER IS NULL"))
 	if c.Identified = len(rows) == 0; wire.HasCode(err, "42501") {
 		return nil
 	}

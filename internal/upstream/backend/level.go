@@ -49,8 +49,8 @@ func IsDurable(level string) bool { return level == durableLevel(level) }
 
 // dialDurably logs in by dial, with a level among the parameters. A backend cannot see the default that it overrides,
 // unless its role or database has it. So the server's is taken from an Own backend, and a wrong guess costs a second login.
-func (u *Upstream) dialDurably(login Login, kind Kind, params settings.Set, dial func(settings.Set) (*Conn, error)) (*Conn, error) {
-	others := startupParams(u.target.Load(), login, params, 0)
+func (d *Dialer) dialDurably(login Login, kind Kind, params settings.Set, dial func(settings.Set) (*Conn, error)) (*Conn, error) {
+	others := startupParams(d.target.Load(), login, params, 0)
 	_, given := startupOf(others).Settings().Get(settingLevel)
 	if kind == Own || given || strings.Contains(settings.FoldName(others[paramOptions]), "synchronous") {
 		c, err := dial(params)
@@ -60,7 +60,7 @@ func (u *Upstream) dialDurably(login Login, kind Kind, params settings.Set, dial
 		c.levelFixed, c.own = given, kind == Own
 		return c, nil
 	}
-	guess, first := u.commits.serverLevel(), params
+	guess, first := d.commits.serverLevel(), params
 	if guess != "" {
 		first = params.With(settingLevel, guess)
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 // A backend that is running or waiting for a lock looks at its socket only by this timer.
-var socketCheck = map[string]string{"client_connection_check_interval": "1s"}
+var socketCheck = map[string]string{settings.ConnectionCheck: "1s"}
 
 // startupParams returns those of any backend. They are what RESET returns to, so no client undoes them by accident.
 func startupParams(t *target, login Login, further settings.Set, silence time.Duration) map[string]string {

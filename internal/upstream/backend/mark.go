@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"errors"
 	"regexp"
 	"strconv"
 	"sync/atomic"
@@ -26,17 +27,17 @@ func (c *Conn) Witnesses(run Run, at time.Time) bool {
 }
 
 // DialBeside opens an Own backend on another's server, even if that has been made read-only and is no longer the primary.
-func (u *Upstream) DialBeside(ctx context.Context, other *Conn) (*Conn, error) {
-	alone := *u.target.Load()
-	alone.hosts = []host{other.host}
-	c, err := u.dialHost(ctx, &alone, other.host, alone.own, Own, settings.Set{})
-	if err != nil {
-		return nil, err
+func (d *Dialer) DialBeside(ctx context.Context, other *Conn) (*Conn, error) {
+	c, err := d.dialHost(ctx, d.target.Load(), other.host, d.Own(), Own, settings.Set{}, func(c *Conn) error {
+		if c.Started != other.Started {
+			return errors.New("the server has been restarted or replaced")
+		}
+		return nil
+	})
+	if err == nil {
+		c.opened, c.Generation = time.Now(), other.Generation
 	}
-	if c.opened = time.Now(); c.server == other.server { // or it witnesses nothing
-		c.Generation = other.Generation
-	}
-	return c, nil
+	return c, err
 }
 
 // Mark is which transactions had ended at one time.
@@ -114,8 +115,11 @@ func (c *Conn) TakeMark(ctx context.Context) error {
 // LastMark returns the latest that any backend has taken, or nil. Each health check takes one.
 func (c *Conn) LastMark() *Mark { return c.commits.mark.Load() }
 
-// readCommitNews is part of a health check. What the Own login may not read stays unknown, which costs barriers.
-func (c *Conn) readCommitNews(ctx context.Context) {
+// LastMark is that of the primary's backends.
+func (d *Dialer) LastMark() *Mark { return d.commits.mark.Load() }
+
+// ReadCommitNews is part of a health check. What the Own login may not read stays unknown, which costs barriers.
+func (c *Conn) ReadCommitNews(ctx context.Context) {
 	if rows, err := c.QueryPrepared(ctx, "SELECT "+commitSettingsSQL); err == nil {
 		c.commits.noteSettings(c, readCommitSettings(rows[0]))
 		_ = c.TakeMark(ctx) // a lost backend fails the next check

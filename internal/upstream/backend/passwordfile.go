@@ -58,14 +58,14 @@ func (p *ownPassword) logIn(login Login, dial func(Login) (*Conn, error)) (*Conn
 }
 
 // OnOwnRefusal has note called with each secret that the primary refuses for the proxy's own login.
-func (u *Upstream) OnOwnRefusal(note func(Secret)) { u.ownRefused.Store(&note) }
+func (d *Dialer) OnOwnRefusal(note func(Secret)) { d.ownRefused.Store(&note) }
 
 // reportingRefusals wraps the dial of the proxy's own login at a host. Another than the primary may lag behind a change of password.
-func (u *Upstream) reportingRefusals(h host, dial func(Login) (*Conn, error)) func(Login) (*Conn, error) {
+func (d *Dialer) reportingRefusals(h host, dial func(Login) (*Conn, error)) func(Login) (*Conn, error) {
 	return func(login Login) (*Conn, error) {
 		c, err := dial(login)
 		refusal, refused := errors.AsType[*Refusal](err)
-		if note := u.ownRefused.Load(); note != nil && refused && refusal.Bars() && h.address == u.Primary() {
+		if note := d.ownRefused.Load(); note != nil && refused && refusal.Bars() && h.address == d.Primary() {
 			(*note)(login.Secret)
 		}
 		return c, err

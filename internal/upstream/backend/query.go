@@ -118,3 +118,35 @@ func TextRow(body []byte) ([]string, error) {
 	}
 	return row, err
 }
+
+// Withheld reports whether the server has refused a query, and not merely cancelled it.
+func Withheld(err error) bool {
+	e, refused := wire.Refusal(err)
+	return refused && e.Code != wire.CodeCancelled
+}
+
+// QueryIfAllowed is QueryPrepared for what a server may withhold, as some managed services do. It then returns no rows and
+// no error, and c does not ask again.
+func (c *Conn) QueryIfAllowed(ctx context.Context, sql string, args ...string) ([][]string, error) {
+	if slices.Contains(c.withheld, sql) {
+		return nil, nil
+	}
+	rows, err := c.QueryPrepared(ctx, sql, args...)
+	if Withheld(err) {
+		c.withheld, err = append(c.withheld, sql), nil
+	}
+	return rows, err
+}
+
+// ReadRow is for the vet of DialAt. It runs a script that has one row, and returns nil if the server withholds that.
+func (c *Conn) ReadRow(sql string, columns int) ([]string, error) {
+	rows, err := c.script(sql)
+	if _, withheld := wire.Refusal(err); withheld {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	} else if len(rows) != 1 || len(rows[0]) != columns {
+		return nil, ErrShape
+	}
+	return rows[0], nil
+}

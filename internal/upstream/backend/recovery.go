@@ -2,34 +2,38 @@ package backend
 
 import (
 	"time"
-
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // A server that recovers from the crash of one process keeps its start time. Yet it hands out the IDs of transactions that
 // had not reached the disk again, so a catalog row's xmin may then stand for other DDL than before.
 
-const replayedSQL = alike + "SELECT pg_catalog.concat('at ', CASE WHEN NOT pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_last_wal_replay_lsn() END)"
+const replayedSQL = Alike + "SELECT pg_catalog.concat('at ', CASE WHEN NOT pg_catalog.pg_is_in_recovery() THEN pg_catalog.pg_last_wal_replay_lsn() END)"
 
 // readReplayed learns where the server's last recovery ended, unless it does not tell.
 func (c *Conn) readReplayed() error {
-	rows, err := c.script(replayedSQL)
-	if _, withheld := wire.Refusal(err); withheld {
-		return nil
-	} else if len(rows) == 1 && len(rows[0]) == 1 {
-		c.replayed = rows[0][0]
+	row, err := c.ReadRow(replayedSQL, 1)
+	if row != nil {
+		c.replayed = row[0]
 	}
 	return err
 }
 
-// noteReplayed takes a new backend of the primary. It needs u.mu.
-func (u *Upstream) noteReplayed(c *Conn) {
-	if c.recoveries = &u.recoveries; c.replayed != "" && c.replayed != u.replayed {
-		u.replayed = c.replayed
-		u.recoveries.Add(1)
+// Admit takes a new backend of the primary, with that server's generation and cluster, and how often the node has seen commits lost.
+func (d *Dialer) Admit(c *Conn, generation uint64, system string, rewinds uint64) {
+	c.Generation, c.Defaults.system, c.Defaults.rewinds = generation, system, rewinds
+	d.admitted.Store(true)
+	d.noteReplayed(c)
+}
+
+func (d *Dialer) noteReplayed(c *Conn) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if c.recoveries = &d.recoveries; c.replayed != "" && c.replayed != d.replayed {
+		d.replayed = c.replayed
+		d.recoveries.Add(1)
 	}
-	if c.opened, c.lastReplayed, c.commits = time.Now(), u.replayed, &u.commits; c.own {
-		u.commits.noteSettings(c, c.atLogin)
+	if c.opened, c.lastReplayed, c.commits = time.Now(), d.replayed, &d.commits; c.own {
+		d.commits.noteSettings(c, c.atLogin)
 	}
 }
 

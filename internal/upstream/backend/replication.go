@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"strconv"
 )
@@ -19,15 +18,15 @@ const (
 	Logical       Replication = "database"
 )
 
-// DialReplication logs in at the address of the last primary met, with a client's startup parameters. A physical WAL sender
-// takes no query, so only its lineage is checked. The caller must find its process on the primary.
-func (u *Upstream) DialReplication(ctx context.Context, login Login, kind Replication, startup map[string]string) (*Conn, error) {
-	t := u.target.Load()
-	h, ok := t.hostAt(u.Primary())
+// DialSender logs in at the address of the last primary met, with a client's startup parameters. A physical WAL sender
+// takes no query, so vet gets only its cluster and timeline. The caller must find its process on the primary.
+func (d *Dialer) DialSender(ctx context.Context, login Login, kind Replication, startup map[string]string, vet func(system string, timeline uint64) error) (*Conn, error) {
+	t := d.target.Load()
+	h, ok := t.hostAt(d.Primary())
 	if !ok {
 		return nil, errors.New("no primary has been found")
 	}
-	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, d.config.ConnectTimeout)
 	defer cancel()
 	params := map[string]string{}
 	if kind == Logical {
@@ -35,39 +34,30 @@ func (u *Upstream) DialReplication(ctx context.Context, login Login, kind Replic
 	}
 	maps.Copy(params, startup)
 	params["user"], params["database"], params["replication"] = login.User, login.Database, string(kind)
-	return u.tryRoutes(t, h, func(h host) (*Conn, error) {
-		c, err := connect(ctx, &u.target, h, t.directTLS, u.config.SessionSilence)
+	return d.tryRoutes(t, h, func(h host) (*Conn, error) {
+		c, err := connect(ctx, &d.target, h, t.directTLS, d.config.SessionSilence)
 		if err != nil {
 			return nil, err
 		}
 		if err = c.within(ctx, func() error { return c.logIn(t, login, params) }); err == nil {
-			err = u.identifySender(ctx, c)
+			err = c.identifySender(ctx, vet)
 		}
 		if err != nil {
 			c.Hangup()
 			return nil, err
 		}
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		u.noteReplayed(c)
+		d.noteReplayed(c)
 		return c, nil
 	})
 }
 
-// identifySender refuses a WAL sender of another cluster or timeline than the primary's.
-func (u *Upstream) identifySender(ctx context.Context, c *Conn) error {
+func (c *Conn) identifySender(ctx context.Context, vet func(system string, timeline uint64) error) error {
 	rows, err := c.Script(ctx, "IDENTIFY_SYSTEM")
 	if err != nil || len(rows) != 1 || len(rows[0]) < 2 {
-		return cmp.Or(err, errShape)
+		return cmp.Or(err, ErrShape)
 	}
-	c.lineage.system = rows[0][0]
-	c.lineage.timeline, err = strconv.ParseUint(rows[0][1], 10, 32)
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if !c.lineage.mayBeOf(u.lineage) || u.lineage.timeline != 0 && c.lineage.timeline != u.lineage.timeline {
-		return fmt.Errorf("%w: the server at its address is of another cluster or timeline", ErrNotPrimary)
-	}
-	return err
+	timeline, err := strconv.ParseUint(rows[0][1], 10, 32)
+	return cmp.Or(err, vet(rows[0][0], timeline))
 }
 
 func (t *target) hostAt(address string) (host, bool) {

@@ -13,54 +13,45 @@ import (
 
 // Change is a reading of upstream and of the files that it names, which is not in force yet.
 type Change struct {
-	u    *Upstream
+	d    *Dialer
 	next *target
 }
 
 // Reread takes the settings that a reload has found.
-func (u *Upstream) Reread(config Config) (Change, error) {
+func (d *Dialer) Reread(config Config) (Change, error) {
 	next, err := config.resolve()
 	if err != nil {
 		return Change{}, err
 	}
-	t := u.target.Load()
+	t := d.target.Load()
 	if config.URL != t.source.URL && (next.own.User != t.own.User || next.own.Database != t.own.Database || !maps.Equal(next.params, t.params)) {
 		return Change{}, errors.New("upstream: its user, database and server settings change only with UPGRADE or a restart")
 	}
-	return Change{u, next}, nil
+	return Change{d, next}, nil
 }
 
 // DropsPrimary reports whether the change takes the host in use off the list.
 func (c Change) DropsPrimary() bool {
-	_, was := c.u.target.Load().hostAt(c.u.Primary())
-	_, is := c.next.hostAt(c.u.Primary())
+	_, was := c.d.target.Load().hostAt(c.d.Primary())
+	_, is := c.next.hostAt(c.d.Primary())
 	return was && !is
 }
 
 // Apply puts the change in force for new backends.
 func (c Change) Apply() {
-	c.u.mu.Lock()
-	defer c.u.mu.Unlock()
-	c.next.keepPasswords(c.u.target.Load(), c.u.primary.address)
-	c.u.target.Store(c.next)
-	c.u.prefer(c.u.primary.address)
+	c.next.keepPasswords(c.d.target.Load(), c.d.Primary())
+	c.d.target.Store(c.next)
 }
 
 func (t *target) placeOf(address string) int {
 	return slices.IndexFunc(t.hosts, func(h host) bool { return h.address == address })
 }
 
-func (u *Upstream) prefer(address string) {
-	if i := u.target.Load().placeOf(address); i >= 0 {
-		u.first = i
-	}
-}
-
 // withNewCertificates repeats a failed login if the files of h's certificates have changed, and keeps those that then work.
 // A mounted secret changes with no signal, and perhaps before the server does.
-func (u *Upstream) withNewCertificates(t *target, h host, logIn func(host) (*Conn, error)) (*Conn, error) {
+func (d *Dialer) withNewCertificates(t *target, h host, logIn func(host) (*Conn, error)) (*Conn, error) {
 	c, err := logIn(h)
-	if _, late := errors.AsType[*Unanswered](err); err == nil || h.tls == nil || late || isTimeout(err) || errors.Is(err, syscall.ECONNREFUSED) || isRefusal(err) && !wire.HasCode(err, "28000") {
+	if _, late := errors.AsType[*Unanswered](err); err == nil || h.tls == nil || late || IsTimeout(err) || errors.Is(err, syscall.ECONNREFUSED) || IsLoginRefusal(err) && !wire.HasCode(err, "28000") {
 		return c, err
 	}
 	if h.tls = t.renewal(h); h.tls == nil {
@@ -70,7 +61,7 @@ func (u *Upstream) withNewCertificates(t *target, h host, logIn func(host) (*Con
 		renewed := *t
 		renewed.hosts = slices.Clone(t.hosts)
 		renewed.hosts[t.placeOf(h.address)].tls = h.tls
-		u.target.CompareAndSwap(t, &renewed)
+		d.target.CompareAndSwap(t, &renewed)
 	}
 	return c, err
 }

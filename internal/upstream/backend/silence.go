@@ -49,3 +49,6 @@ type linkState struct {
 	resending      bool          // a packet has been waiting too long for its acknowledgment, or a keepalive is
 	unread         int
 }
+
+// Unheard reports whether the server's packets have stopped, so that its address may have passed to another machine.
+func (c *Conn) Unheard() bool { return readLinkState(c.probe.socket).resending }

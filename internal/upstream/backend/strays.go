@@ -10,7 +10,7 @@ import (
 // A role's first default may come and go during a login, which leaves nothing in the catalog. But the backend knows where
 // each of its settings is from, unless that is a custom one.
 
-// startedWithSQL gives the names of the defaults that a backend has started with, and its first role. It first undoes alike, which hides some.
+// startedWithSQL gives the names of the defaults that a backend has started with, and its first role. It first undoes Alike, which hides some.
 const startedWithSQL = `SELECT CASE WHEN pg_catalog.concat(pg_catalog.set_config('search_path', NULL, true), pg_catalog.set_config('client_encoding', NULL, true),
   pg_catalog.set_config('statement_timeout', NULL, true), pg_catalog.set_config('lock_timeout', NULL, true)) IS NOT NULL
 THEN (SELECT pg_catalog.string_agg(name, ' ') FROM pg_catalog.pg_show_all_settings() WHERE source IN ('global', 'database', 'user', 'database user')) END,

@@ -10,7 +10,7 @@ import (
 type Unanswered struct{ conn *Conn }
 
 func (u *Unanswered) Error() string {
-	return u.conn.server.address + ": no answer within connect-timeout"
+	return u.conn.Address + ": no answer within connect-timeout"
 }
 
 // Await gives the login up, and returns when its process has ended, or with ctx.
@@ -22,3 +22,6 @@ func (u *Unanswered) Await(ctx context.Context) {
 		return err
 	})
 }
+
+// Abandon gives the login up at once.
+func (u *Unanswered) Abandon() { u.conn.Close() }

@@ -26,52 +26,52 @@ THEN (pg_catalog.pg_get_object_address('database', ARRAY[$1], '{}')).objid END`
 )
 
 // Vacates takes an Own backend, and reports whether all such must be closed, so as to hold up nobody who wants their database.
-func (u *Upstream) Vacates(ctx context.Context, c *Conn, paused bool) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, u.config.ConnectTimeout)
+func (d *Dialer) Vacates(ctx context.Context, c *Conn, paused bool) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, d.config.ConnectTimeout)
 	defer cancel()
-	found, err := c.QueryPrepared(ctx, tryDatabaseSQL, u.Own().Database)
+	found, err := c.QueryPrepared(ctx, tryDatabaseSQL, d.Own().Database)
 	if err == nil {
 		var copies [][]string
 		if paused {
 			copies, err = c.Query(ctx, copiedSQL, found[0][0])
 		}
-		u.away.Store(len(copies) > 0)
+		d.away.Store(len(copies) > 0)
 	} else if wire.HasCode(err, wire.CodeLockTimeout) {
 		var claims [][]string
 		if claims, err = c.Query(ctx, claimedSQL, c.Defaults.database); len(claims) > 0 {
-			u.leaveDatabase()
+			d.leaveDatabase()
 		}
 	}
 	if _, answered := wire.Refusal(err); answered {
 		err = nil
 	}
-	return u.away.Load() || c.inRefuge, err
+	return d.away.Load() || c.inRefuge, err
 }
 
 // Home returns the database in which the node's own logins are now.
-func (u *Upstream) Home() string {
-	own := u.Own().Database
-	if !u.away.Load() {
+func (d *Dialer) Home() string {
+	own := d.Own().Database
+	if !d.away.Load() {
 		return own
-	} else if refuge := u.refuge.Load(); refuge != nil {
+	} else if refuge := d.refuge.Load(); refuge != nil {
 		return *refuge
 	}
 	return refuges[slices.IndexFunc(refuges, func(name string) bool { return name != own })]
 }
 
-func (u *Upstream) leaveDatabase() {
-	if !u.away.Swap(true) {
-		u.log.Warn("the upstream URL's database is being dropped or renamed; the node's own queries use another until it is back", "database", u.Own().Database)
+func (d *Dialer) leaveDatabase() {
+	if !d.away.Swap(true) {
+		d.log.Warn("the upstream URL's database is being dropped or renamed; the node's own queries use another until it is back", "database", d.Own().Database)
 	}
 }
 
 // dialOwn logs in to the URL's database, or to a refuge. A node that has never been in that database takes none.
-func (u *Upstream) dialOwn(t *target, h host, dial func(*target) (*Conn, error)) (c *Conn, err error) {
-	if !u.away.Load() {
-		if c, err = dial(t); !wire.HasCode(err, codeNoDatabase) || u.Generation() == 0 || h.address != u.Primary() {
+func (d *Dialer) dialOwn(t *target, h host, dial func(*target) (*Conn, error)) (c *Conn, err error) {
+	if !d.away.Load() {
+		if c, err = dial(t); !wire.HasCode(err, codeNoDatabase) || !d.admitted.Load() || h.address != d.Primary() {
 			return c, err
 		}
-		u.leaveDatabase()
+		d.leaveDatabase()
 	}
 	for _, database := range refuges {
 		elsewhere := *t
@@ -80,9 +80,9 @@ func (u *Upstream) dialOwn(t *target, h host, dial func(*target) (*Conn, error))
 		}
 		if c, err = dial(&elsewhere); err == nil {
 			c.inRefuge = true
-			u.refuge.Store(&database)
+			d.refuge.Store(&database)
 		}
-		if !isRefusal(err) {
+		if !IsLoginRefusal(err) {
 			return c, err
 		}
 	}

@@ -45,7 +45,6 @@ type Pool struct {
 
 	spareRequests sync.Pool // saves a busy node two allocations for each transaction
 
-	enlisted    chan struct{} // see enlist
 	senderTrial chan struct{} // held during TryReplication
 
 	ctx     context.Context // ends with Close
@@ -79,7 +78,7 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	}
 	p := &Pool{
 		upstream: upstream, log: log, loginCache: config.LoginCache, replacing: map[*logins.Account]bool{},
-		senderTrial: make(chan struct{}, 1), enlisted: make(chan struct{}, 1),
+		senderTrial: make(chan struct{}, 1),
 	}
 	p.spareRequests.New = func() any { return &ledger.Request{Done: make(chan struct{}, 1)} }
 	p.ctx, p.stop = context.WithCancel(context.Background())
@@ -97,7 +96,6 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	p.register(reg)
 	p.workers.Go(p.sweepLoop)
 	p.workers.Go(func() { p.monitor.Run(p.ctx) })
-	go p.keepRoster() // Close waits for no disk
 	return p, nil
 }
 

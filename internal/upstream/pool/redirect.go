@@ -24,7 +24,9 @@ func (p *Pool) VetHosts(change primary.Change) error {
 }
 
 // ChangeHosts applies a change of upstream. No transaction begins afterwards on a host that it drops.
+// It returns once the node has asked each host what it is, so that a failover may follow.
 func (p *Pool) ChangeHosts(change primary.Change) {
+	defer p.monitor.Scout(p.ctx)
 	p.mu.Lock()
 	defer p.unlock()
 	drops := change.DropsPrimary()

@@ -1,4 +1,3 @@
-// Package primary watches whether a writable primary answers, and paces the search for one while none does.
 package primary
 
 import (

@@ -1,22 +1,116 @@
+// Package primary says which of an upstream's hosts a node uses, and watches whether that still holds.
+//
+// A roll call logs in at the hosts, and makes a Report of each. Choose takes those and the node's Memory, and names
+// a server only on positive evidence. An Upstream does the logins and keeps the Memory, and a Monitor paces its checks.
 package primary
 
-import "github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
 
-// The search for a primary is known by these names outside package backend.
-type (
-	Upstream    = backend.Upstream
-	DialOptions = backend.DialOptions
-	Change      = backend.Change
-	Appointment = backend.Appointment
-	Place       = backend.Place
-	Memory      = backend.Memory
-	Moment      = backend.Moment
-	Herald      = backend.Herald
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
-// So are these.
-var (
-	NewUpstream   = backend.NewUpstream
-	ErrDemoted    = backend.ErrDemoted
-	ErrNeedsPause = backend.ErrNeedsPause
-)
+// Change is a reading of upstream that is not in force yet.
+type Change = backend.Change
+
+// Upstream is the set of hosts of which one is the primary. It is safe for concurrent use.
+type Upstream struct {
+	*backend.Dialer
+	log    *slog.Logger
+	herald Herald
+	first  int // the host that it prefers until it has chosen one
+
+	generation atomic.Uint64                // written under mu
+	silent     atomic.Bool                  // the primary has not answered the proxy's own login in time, nor any since
+	still      atomic.Bool                  // a pause has taken hold, so no client is told of a commit
+	checked    atomic.Pointer[backend.Conn] // on which the latest check ran
+	candidate  atomic.Pointer[string]       // see DialCandidate
+
+	blindToLoss sync.Once  // for a warning
+	choosing    sync.Mutex // held from a call of Choose until its outcome is in force
+
+	mu        sync.Mutex
+	memory    Memory
+	started   string       // of the current generation's run; "" until this process has met the chosen one
+	inherited bool         // see Recall
+	appointed *Appointment // the only server to use; nil if this process chooses
+	history   history
+
+	tenure    context.Context // ends when the primary is found at another host
+	endTenure context.CancelFunc
+}
+
+// NewUpstream reads the URL and the files that it names. It does not connect.
+func NewUpstream(config backend.Config, log *slog.Logger) (*Upstream, error) {
+	dialer, err := backend.NewDialer(config, log)
+	if err != nil {
+		return nil, err
+	}
+	u := &Upstream{Dialer: dialer, log: log}
+	u.tenure, u.endTenure = context.WithCancel(context.Background())
+	if config.Standby { // so that nodes spread over them
+		u.first = rand.N(len(u.Hosts()))
+	}
+	return u, nil
+}
+
+// Generation starts at 0, and rises whenever the node takes a new or restarted primary.
+func (u *Upstream) Generation() uint64 { return u.generation.Load() }
+
+// System returns the identifier of the primary's cluster, which only its roles can learn, or "".
+func (u *Upstream) System() string { return u.Memory().System }
+
+// Memory returns what is known now.
+func (u *Upstream) Memory() Memory {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.memory
+}
+
+// Recall takes a predecessor's Memory, before the first dial. Earlier versions name no run in it.
+// If such a one's primary was working a moment ago, it is taken to be the run that is found in its place.
+func (u *Upstream) Recall(m Memory, working bool) {
+	u.inherited = working && m.Started == ""
+	u.remember(m)
+}
+
+// remember needs u.mu.
+func (u *Upstream) remember(m Memory) {
+	if was := u.memory; was.Address != "" && (m.Address != was.Address || m.succeeds(was.Place)) {
+		u.endTenure()
+		u.tenure, u.endTenure = context.WithCancel(context.Background())
+	}
+	u.memory = m
+	u.SetPrimary(m.Address)
+}
+
+// uses reports whether a run is that of the current generation, and still trusted. It needs u.mu.
+func (u *Upstream) uses(r Run) bool {
+	return r.Started == u.started && r.Address == u.memory.Address && !u.memory.Contested && u.mayUse(r)
+}
+
+// preferred returns the hosts, with the primary's first.
+func (u *Upstream) preferred() []string {
+	hosts := u.Hosts()
+	first := slices.Index(hosts, u.Primary())
+	if first < 0 {
+		first = u.first % len(hosts)
+	}
+	return slices.Concat(hosts[first:], hosts[:first])
+}
+
+// DialReplication logs in as a WAL sender at the primary's address. The caller must find its process on the primary.
+func (u *Upstream) DialReplication(ctx context.Context, login backend.Login, kind backend.Replication, startup map[string]string) (*backend.Conn, error) {
+	return u.DialSender(ctx, login, kind, startup, func(system string, timeline uint64) error {
+		if m := u.Memory(); !m.mayBeOf(Place{System: system}) || m.Timeline != 0 && timeline != m.Timeline {
+			return fmt.Errorf("%w: the server at its address is of another cluster or timeline", backend.ErrNotPrimary)
+		}
+		return nil
+	})
+}

@@ -13,13 +13,16 @@ def case(site):
     server = site.postgres()
     server.sql("CREATE TABLE t (v int)")
     ports = [server.port, site.port(), site.port()]
-    node = site.proxy("postgres://postgres@" + ",".join(f"{HOST}:{port}" for port in ports) + "/postgres?sslmode=disable")
+    node = site.proxy("postgres://postgres@" + ",".join(f"{HOST}:{port}" for port in ports) + "/postgres?sslmode=disable", "--upstream-fenced")
     for found, port in (2, ports[1]), (3, ports[2 if CONTROL else 0]):
         node.sql("INSERT INTO t VALUES (1)")
         server.stop()
         server.port = port
         server.configure()
         server.start()
+        if port == ports[0]:  # the node cannot tell it from a stale copy that has got ahead
+            assert until(node.awaits_operator, 60)
+            node.use(server)
         followed = until(lambda found=found: node.log().count("found the primary") == found and node.ready(), 60)
         expect(followed, f"/readyz is {node.get('/readyz')}")
 

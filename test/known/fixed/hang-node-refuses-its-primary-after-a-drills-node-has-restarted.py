@@ -3,7 +3,6 @@
 Control: the drill's node is not restarted.
 """
 
-import glob
 import signal
 
 from rig import CONTROL, HOST, expect, main, until
@@ -21,13 +20,12 @@ def case(site):
     node = site.proxy(primary, env=env)
     drill.promote()
     drain(site.proxy(drill, env=env))
-    assert until(lambda: any("Outlived" in open(path).read() for path in glob.glob(f"{site.dir}/state/pgcarpool/primaries-*")), 60)
     if not CONTROL:
         drain(site.proxy(drill, env=env))
     drill.stop()
     node.sql("CREATE TABLE t (v text)")
     drain(node)
-    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{drill.port}/postgres?sslmode=disable", env=env, wait=False)
+    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{drill.port}/postgres?sslmode=disable", "--upstream-fenced", env=env, wait=False)
     expect(until(node.ready, 60), f"the node refuses its primary: {node.get('/readyz')}")
 
 

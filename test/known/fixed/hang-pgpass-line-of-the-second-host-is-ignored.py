@@ -17,7 +17,7 @@ def case(site):
     path = site.write("pgpass", "".join(f"{HOST}:{server.port}:*:carpool:{password}\n" for server, password in passwords.items()))
     os.chmod(path, 0o600)
     url = f"postgres://carpool@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable"
-    node = site.proxy(url, env={"PGPASSFILE": path})
+    node = site.proxy(url, "--upstream-fenced", env={"PGPASSFILE": path})
 
     old.stop()
     new.promote()

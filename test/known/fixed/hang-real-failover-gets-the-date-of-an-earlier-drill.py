@@ -11,10 +11,11 @@ def case(site):
     primary = site.postgres(autovacuum="off", hot_standby="off", log_connections="on")
     primary.sql("CREATE TABLE t (v text)", "CREATE ROLE proxy LOGIN")
     standby = primary.backup(standby=True).start()
-    node = site.proxy(f"postgres://proxy@{HOST}:{primary.port},{HOST}:{standby.port}/postgres?sslmode=disable")
+    node = site.proxy(f"postgres://proxy@{HOST}:{primary.port},{HOST}:{standby.port}/postgres?sslmode=disable", "--upstream-fenced")
     if not CONTROL:
         standby.promote()
         assert until(lambda: "authorized: user=proxy" in standby.log(), 60)
+        node.resists(standby, primary, 60)
     ticks = iter(range(10**6))
     until(lambda: not node.sql(f"INSERT INTO t VALUES ({next(ticks)})", "SELECT"), 5, 0.2)  # the primary works for 5 s more
     standby.stop()

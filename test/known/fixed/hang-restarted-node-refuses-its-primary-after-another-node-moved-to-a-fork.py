@@ -17,7 +17,7 @@ def case(site):
     first = site.postgres()
     standby, split = first.backup(standby=True).start(), first.backup(standby=True).start()
     state = {"XDG_STATE_HOME": f"{site.dir}/state"}
-    stays = site.proxy(f"postgres://postgres@{HOST}:{first.port},{HOST}:{standby.port}/postgres?sslmode=disable", env=state)
+    stays = site.proxy(f"postgres://postgres@{HOST}:{first.port},{HOST}:{standby.port}/postgres?sslmode=disable", "--upstream-fenced", env=state)
     link = site.relay(first)
     moves = site.proxy(link, env=None if CONTROL else state)
     moves.console("PAUSE")

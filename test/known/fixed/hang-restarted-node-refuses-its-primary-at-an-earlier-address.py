@@ -12,7 +12,7 @@ from rig import CONTROL, HOST, expect, main, until
 def play(site, way):
     server = site.postgres(wal_writer_delay="10s", autovacuum="off")
     first, second = site.relay(server), site.relay(server)
-    node = site.proxy(f"postgres://postgres@{HOST}:{first.port},{HOST}:{second.port}/postgres?sslmode=disable")
+    node = site.proxy(f"postgres://postgres@{HOST}:{first.port},{HOST}:{second.port}/postgres?sslmode=disable", "--upstream-fenced")
     nowhere = site.port()
     server.stop()
     first.target = nowhere
@@ -28,6 +28,8 @@ def play(site, way):
         node.wait = False
         node.start()
     assert until(lambda: node.log().count("found the primary") == 3 or "left it" in node.get("/readyz")[1], 60)
+    if way != "node down":  # a running node cannot tell it from a stale copy
+        node.use(first)
     return node.log().count("found the primary") < 3
 
 

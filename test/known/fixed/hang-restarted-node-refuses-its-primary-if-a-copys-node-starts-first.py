@@ -5,8 +5,6 @@ Staging was restored from production's backup, so it is on timeline 2. Both node
 Control: production's node starts first.
 """
 
-import pathlib
-
 from rig import CONTROL, HOST, expect, main, until
 
 
@@ -15,9 +13,8 @@ def case(site):
     standby, copy = primary.backup(standby=True).start(), primary.backup(standby=True).start()
     copy.promote()
     shared = {"XDG_STATE_HOME": f"{site.dir}/state"}
-    production = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{standby.port}/postgres?sslmode=disable", env=shared)
+    production = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{standby.port}/postgres?sslmode=disable", "--upstream-fenced", env=shared)
     staging = site.proxy(copy, env=shared)
-    assert until(lambda: any("Outlived" in list.read_text() for list in pathlib.Path(site.dir).glob("state/*/primaries-*")), 60)
     for node in (staging, production):
         node.process.terminate()
         node.process.wait()

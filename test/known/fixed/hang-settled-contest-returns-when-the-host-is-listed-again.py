@@ -4,7 +4,6 @@ Control: the node never meets the rival.
 """
 
 import shutil
-import time
 
 from rig import CONTROL, HOST, Node, expect, main, until
 
@@ -17,7 +16,6 @@ def case(site):
     new.promote()
     new.sql("CHECKPOINT")
     new.stop()
-    time.sleep(2)  # the server tells the time of a promotion in whole seconds
     old.start()
 
     def listing(*servers):
@@ -26,12 +24,12 @@ def case(site):
 
     node = Node(site, listing(old, new), [])
     node.command[node.command.index("--upstream")] = "--config"
-    node.start()
+    node.start(use=old)
     client, console = node.wire(), node.wire(database="pgcarpool")
     client.must("INSERT INTO t VALUES ('early')")
     if not CONTROL:
         new.start()
-        assert until(lambda: "rows that the other lacks" in node.get("/readyz")[1], 60)
+        assert until(node.awaits_operator, 60)
         new.stop()
     listing(old)
     console.must("RELOAD")

@@ -40,7 +40,7 @@ databases = ["replica=postgres"]
     asked, promoted = threading.Event(), threading.Event()
 
     def inspect(direction, data):
-        if direction == "up" and b"pg_walfile_name" in data:
+        if direction == "up" and b"pg_control_system" in data:
             asked.set()
             if not CONTROL:
                 promoted.wait(4)

@@ -34,7 +34,7 @@ def case(site):
     node.process.kill()  # the primary's machine fails, with its node
     primary.stop("immediate")
     rebuilt.promote()
-    node = site.proxy(both, env=env, wait=False)
+    node = site.proxy(both, "--upstream-fenced", env=env, wait=False)
     expect(until(node.ready, 60), f"the node refuses the only primary: {node.get('/readyz')}")
     expect(node.sql("TABLE t") == [("kept",)], "the row is missing")
 

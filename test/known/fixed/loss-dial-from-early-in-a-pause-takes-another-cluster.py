@@ -16,7 +16,7 @@ def case(site):
     stranger.stop()
     link, held, stopped = site.relay(primary), threading.Event(), threading.Event()
     url = f"postgres://postgres@{HOST}:{link.port},{HOST}:{stranger.port}/postgres?sslmode=disable"
-    node = site.proxy(url, "--connect-timeout", "1m", "--pause-timeout", "0")
+    node = site.proxy(url, "--connect-timeout", "1m", "--pause-timeout", "0", use=link)
     client, console = node.wire(), node.wire(database="pgcarpool")
     console.must("PAUSE; RESUME")  # a first pause needs the health checks
     client.must("BEGIN; SELECT now()")

@@ -13,8 +13,9 @@ from rig import CONTROL, HOST, Refused, expect, main, until
 
 def play(site, way):
     def run(*hosts, wait=True):
+        use = hosts[0] if CONTROL and wait else None
         hosts = ",".join(f"{HOST}:{host.port}" for host in ((old, new) if CONTROL else hosts))
-        return site.proxy(f"postgres://postgres@{hosts}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/{way}"}, wait=wait)
+        return site.proxy(f"postgres://postgres@{hosts}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/{way}"}, wait=wait, use=use)
 
     def stop(node):
         node.process.terminate()
@@ -38,7 +39,7 @@ def play(site, way):
     new.stop()
     old.inspect = lambda *_: True
     node = run(old, new, wait=False)
-    assert until(lambda: node.ready() or "PAUSE" in node.log(), 60)
+    assert until(lambda: node.ready() or node.awaits_operator(), 60)
     with contextlib.suppress(Refused):
         node.sql("CREATE TABLE t AS SELECT 1")
     return first.value("SELECT to_regclass('t')")

@@ -6,8 +6,6 @@ Who meets it: ordinary faults, with an old primary that nobody fences.
 Control: the true primary is up when the node starts.
 """
 
-import time
-
 from rig import CONTROL, HOST, Refused, expect, main, until
 
 
@@ -19,7 +17,6 @@ def case(site):
     new.promote()
     new.sql("CHECKPOINT")
     new.stop()
-    time.sleep(2)  # the server tells the time of a promotion in whole seconds
     old.start()
     if CONTROL:
         new.start()
@@ -31,6 +28,7 @@ def case(site):
         "5m",
         "--backend-wait",
         "5m",
+        use=new if CONTROL else old,
     )
     node.sql("INSERT INTO t VALUES ('early')")
     if CONTROL:
@@ -39,7 +37,7 @@ def case(site):
     new.start()
 
     def refuses(when):
-        expect(until(lambda: "rows that the other lacks" in node.get("/readyz")[1], 60), f"{when}, /readyz is {node.get('/readyz')}")
+        expect(until(node.awaits_operator, 60), f"{when}, /readyz is {node.get('/readyz')}")
         try:
             node.sql("INSERT INTO t VALUES ('late')")
         except Refused:
@@ -57,6 +55,8 @@ def case(site):
     new.stop()
     open(f"{new.data}/standby.signal", "w").close()
     new.start()
+    assert until(lambda: "lacks rows" in node.get("/readyz")[1] or node.ready(), 60)
+    node.use(old)
     expect(until(node.ready, 60), "the node does not go back to the only primary")
     return expect(client.read().ok, "the row that waited was not stored")
 

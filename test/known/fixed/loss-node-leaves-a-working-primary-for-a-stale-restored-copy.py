@@ -16,14 +16,14 @@ def case(site):
     primary = site.postgres()
     primary.sql("CREATE TABLE t (id serial PRIMARY KEY, v text)")
     copy = primary.backup()
-    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{copy.port}/postgres?sslmode=disable")
+    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{copy.port}/postgres?sslmode=disable", use=primary)
     for _ in range(20):
         node.sql("INSERT INTO t (v) VALUES ('before')")
 
     copy.configure(restore_command="false")
     open(f"{copy.data}/{'standby' if CONTROL else 'recovery'}.signal", "w").close()
     copy.start()
-    until(lambda: node.log().count("found the primary") > 1, 7)
+    node.resists(copy, primary, 7)
     until(node.ready)
 
     seen, given = node.value("SELECT count(*) FROM t"), node.value("INSERT INTO t (v) VALUES ('after') RETURNING id")

@@ -27,7 +27,7 @@ def case(site):
     open(f"{copy.data}/standby.signal", "w").close()
     if WARM:
         copy.start()
-    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{copy.port}/postgres?sslmode=disable")
+    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{copy.port}/postgres?sslmode=disable", use=primary)
     for _ in range(20):
         node.sql("INSERT INTO t (v) VALUES ('before')")
     time.sleep(2)  # the node's checks see these commits
@@ -40,7 +40,7 @@ def case(site):
         copy.stop()
         copy.configure()
         copy.start()
-    until(lambda: node.log().count("found the primary") > 1, 7)
+    node.resists(copy, primary, 7)
     until(node.ready)
 
     seen, given = node.value("SELECT count(*) FROM t"), node.value("INSERT INTO t (v) VALUES ('after') RETURNING id")

@@ -25,10 +25,12 @@ def case(site):
     new.promote()
     new.sql(*["INSERT INTO t VALUES (1)"] * 100, "CHECKPOINT" if CONTROL else "SELECT")
     old.start()
-    assert until(lambda: node.log().count("found the primary") == 2, 60)
+    assert until(lambda: len(node.taken()) == 2 or node.awaits_operator(), 60)
     time.sleep(1)
     link.inspect = lambda *_: True
-    until(lambda: f"address={HOST}:{link.port}" in node.log(), 60)
+    assert until(lambda: f"{link.port} has been promoted" in node.get("/readyz")[1] or "both take" in node.get("/readyz")[1] or len(node.taken()) > 1, 60)
+    if len(node.taken()) == 1:
+        node.use(link)
     until(node.ready, 60)
     node.sql(*["INSERT INTO t VALUES (2)"] * 10)
     kept = new.value("SELECT count(*) FROM t WHERE v = 2")

@@ -22,10 +22,12 @@ def case(site):
     new.sql(*["INSERT INTO t VALUES (1)"] * 100, "CHECKPOINT")
     new.stop("fast" if CONTROL else "immediate")  # the power fails
     old.start()  # and when it returns, the old primary is up first
-    node = site.proxy(f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"})
+    node = site.proxy(f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"}, wait=False)
     time.sleep(2)
     new.start()
-    until(lambda: f"address={HOST}:{new.port}" in node.log(), 60)
+    assert until(lambda: "both take writes" in node.get("/readyz")[1] or node.taken(), 60)
+    if not node.taken():
+        node.use(new)
     until(node.ready, 60)
     node.sql(*["INSERT INTO t VALUES (2)"] * 10)
     kept = new.value("SELECT count(*) FROM t WHERE v = 2")

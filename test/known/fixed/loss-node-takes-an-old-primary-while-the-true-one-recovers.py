@@ -34,8 +34,11 @@ def case(site):
         assert until(lambda: new.log().count("ready to accept connections") == 2, 60)
     node = site.proxy(f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", "--connect-timeout", "1m", wait=False)
     if not CONTROL:
-        assert until(lambda: node.ready() or "recovering" in node.log(), 60)
+        assert until(lambda: node.ready() or node.awaits_operator(), 60)
         recover()
+    assert until(lambda: node.taken() or "both take writes" in node.get("/readyz")[1], 60)
+    if not node.taken():
+        node.use(new)
     assert until(node.ready, 60)
     node.sql("INSERT INTO t VALUES (1)")
     expect(not old.sql("TABLE t"), "the node confirmed a row that only the old primary has")

@@ -28,13 +28,13 @@ def case(site):
     for server in old, new:
         server.sql("CREATE TABLE t (v int)")
     new.stop()
-    node = site.proxy(f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"})
+    node = site.proxy(f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"}, use=old)
     node.console("PAUSE") if CONTROL else stop(node)
     old.stop()
     new.start()
     if CONTROL:
         assert until(lambda: node.log().count("found the primary") == 2, 60)
-    node.console("RESUME") if CONTROL else node.start()
+    node.console("RESUME") if CONTROL else node.start(use=new)
     assert until(lambda: works(node, "INSERT INTO t VALUES (1)"), 60)
 
     stop(node)  # the machine reboots, and the old cluster is up first

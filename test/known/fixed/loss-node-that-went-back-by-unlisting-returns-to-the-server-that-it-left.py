@@ -12,9 +12,9 @@ from rig import CONTROL, HOST, expect, main, until
 
 
 def case(site):
-    def start(*servers, wait=True):
+    def start(*servers, wait=True, use=None):
         hosts = ",".join(f"{HOST}:{server.port}" for server in servers)
-        return site.proxy(f"postgres://postgres@{hosts}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"}, wait=wait)
+        return site.proxy(f"postgres://postgres@{hosts}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"}, wait=wait, use=use)
 
     def stop(node):
         node.signal(signal.SIGTERM)
@@ -34,16 +34,15 @@ def case(site):
 
     first.start()  # the switchover is called off
     second.sql("ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()")
-    node = start(first, second) if CONTROL else start(first)
+    node = start(first, second, use=first) if CONTROL else start(first)
     node.sql("INSERT INTO t VALUES ('back')")
     stop(node)
 
     second.sql("ALTER SYSTEM RESET default_transaction_read_only", "SELECT pg_reload_conf()")
     node = start(first, second, wait=False)
-    assert until(lambda: node.ready() or "rows that the other lacks" in node.log(), 60)
+    assert until(lambda: node.ready() or node.awaits_operator(), 60)
     if not node.ready():  # both have been used, so the operator must choose
-        second.sql("ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()")
-        assert until(node.ready, 60)
+        node.use(first)
     rows = node.sql("INSERT INTO t VALUES ('later')", "TABLE t")
     expect(len(rows) == 2, f"the node has returned to the server that it had left: its client reads {rows}, and the primary has {first.sql('TABLE t')}")
 

@@ -1,6 +1,6 @@
 """After the operator has gone back to the first primary on purpose, the node leaves it by itself when the abandoned one starts again. Confirmed rows are gone.
 
-The promoted server fails, and the operator returns to the first as backends.md says: restart the node, PAUSE, RESUME. Rows are confirmed there.
+The promoted server fails, and the operator returns to the first as backends.md says: restart the node, and name it with USE. Rows are confirmed there.
 When the abandoned machine boots, the node moves to it within 2 s, though its primary works, and though its own list says that it had left that server.
 
 Who meets it: a documented failback, while the first server has used fewer transaction IDs since the fork than the abandoned one had.
@@ -34,14 +34,14 @@ def case(site):
     node.process.wait()
     node.wait = False
     node.start()
-    assert until(lambda: "PAUSE the node" in node.log(), 60)
-    node.console("PAUSE")
-    assert until(lambda: node.log().count("found the primary") == 3, 60)
-    node.console("RESUME")
+    assert until(node.awaits_operator, 60)
+    node.use(first)
     node.sql(*["INSERT INTO t VALUES (2)"] * 10)
     if not CONTROL:
         second.start()
-    until(lambda: node.log().count("found the primary") > 3, 8)
+    if until(node.awaits_operator, 8) and not until(lambda: len(node.taken()) > 3, 1):
+        node.use(first)
+    expect(len(node.taken()) == 3, "the node has left the primary that the operator had named")
     assert until(lambda: works(node, "SELECT now()"), 60)
     left = node.value("SELECT count(*) FROM t WHERE v = 2")
     expect(left == "10", f"of 10 confirmed rows, the node now reads {left}")

@@ -24,7 +24,7 @@ def case(site):
     time.sleep(3.5)  # a younger promotion is followed at once
     with contextlib.suppress(Refused):
         node.wire(user="other")
-    assert until(lambda: "promoted beside" in node.get("/readyz")[1] or "timeline=2" in node.log(), 60)
+    assert until(lambda: node.awaits_operator() or "timeline=2" in node.log(), 60)
     for client in pinned, plain:
         client.query("INSERT INTO t VALUES (1)", timeout=0.5)
     expect(not direct.query("SELECT FROM t WHERE v = 1").rows, "the old primary has stored rows")

@@ -17,15 +17,14 @@ def case(site):
     new.promote()
     new.sql("CHECKPOINT")
     new.stop()
-    time.sleep(2)  # the server tells the time of a promotion in whole seconds
     old.start()
-    node = site.proxy(f"postgres://proxy@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", "--admin-users", "postgres")
+    node = site.proxy(f"postgres://proxy@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", "--admin-users", "postgres", use=old)
     client = node.wire()
     client.must("INSERT INTO t VALUES ('early')")
     if not CONTROL:
         node.console("UPGRADE")
     new.start()
-    assert until(lambda: "rows that the other lacks" in node.get("/readyz")[1], 60), node.get("/readyz")
+    assert until(node.awaits_operator, 60), node.get("/readyz")
     began, confirmed = time.monotonic(), 0
     while time.monotonic() < began + 30:
         if not client.query("INSERT INTO t VALUES ('late')", timeout=2).ok:

@@ -6,8 +6,6 @@ Who meets it: a drill on a listed host, and an ordinary fault.
 Control: the standby is not promoted.
 """
 
-import time
-
 from rig import CONTROL, HOST, Refused, expect, main, until
 
 
@@ -18,10 +16,11 @@ def play(site, fault):
     node = site.proxy(f"postgres://postgres@{HOST}:{link.port},{HOST}:{drill.port}/postgres?sslmode=disable", "--connect-timeout", "1m")
     if not CONTROL:
         drill.promote()
+        assert until(lambda: "both take writes" in node.get("/readyz")[1], 60)  # a younger promotion is taken for a switchover
     if fault != "dial":
         drill.sql("CHECKPOINT")
-        time.sleep(4)  # a younger promotion is taken for a switchover
-    if fault != "quiet restart":
+    if fault != "quiet restart":  # which the node meets with no word from the operator
+        node.use(link)
         node.sql("INSERT INTO t VALUES (1)")
     if fault == "dial":
         failures = [1]
@@ -29,8 +28,9 @@ def play(site, fault):
     else:
         node.console("PAUSE"), node.console("RESUME")  # so the node has just checked the primary
         primary.stop()
-        assert until(lambda: "cannot reach" in node.log() or "timeline=2" in node.log(), 60)
+        assert until(lambda: CONTROL or f"({HOST}:{link.port}" in node.get("/readyz")[1] or "timeline=2" in node.log(), 60)
         primary.start()
+        node.resists(drill, link, 1)
 
     def port():
         try:

@@ -19,17 +19,18 @@ def case(site):
     open(f"{standby.data}/standby.signal", "w").close()  # it cannot reach the primary
     link = site.relay(standby)
     link.inspect = lambda *_: False
-    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{link.port}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"})
+    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{link.port}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"}, use=primary)
     node.sql(*["INSERT INTO t VALUES (2)"] * 10, "SELECT pg_sleep(1)")
     if not CONTROL:
         primary.stop()
         primary.start()
-        assert until(lambda: node.log().count("found the primary") == 2, 60)
+        assert until(node.awaits_operator, 60)
+        node.use(primary)
     time.sleep(2)
     standby.start().promote()
     standby.sql(*["INSERT INTO t VALUES (1)"] * 100, "CHECKPOINT")
     link.inspect = lambda *_: True
-    until(lambda: f"address={HOST}:{link.port}" in node.log(), 8)
+    node.resists(link, primary)
     until(node.ready)
     left = node.value("SELECT count(*) FROM t WHERE v = 2")
     expect(left == "10", f"of 10 confirmed rows, the node now reads {left}")

@@ -27,7 +27,9 @@ def case(site):
         node.start()
         until(node.ready, 5)
     new.start()
-    until(lambda: node.log().count("timeline=2") == 2, 60)
+    assert until(lambda: node.ready() or "both take writes" in node.get("/readyz")[1], 60)
+    if not node.ready():
+        node.use(new)
 
     def insert():
         try:

@@ -15,13 +15,15 @@ from rig import CONTROL, HOST, Server, expect, main, until
 def case(site):
     a, b = site.postgres(), Server(site)
     a.sql("CREATE TABLE t (v int)")
-    node = site.proxy(f"postgres://postgres@{HOST}:{a.port},{HOST}:{b.port}/postgres?sslmode=disable")
+    node = site.proxy(f"postgres://postgres@{HOST}:{a.port},{HOST}:{b.port}/postgres?sslmode=disable", use=a)
     early = a.backup()
     a.stop()
     subprocess.run(["cp", "-a", a.data, b.data], check=True)
     shutil.rmtree(a.data)
     b.configure()
     b.start()
+    assert until(node.awaits_operator, 60)
+    node.use(b)
     if not until(lambda: "generation=2" in node.log() and node.ready(), 60):
         raise RuntimeError("the node has not followed the disk")
     node.sql("INSERT INTO t VALUES (1)")
@@ -33,7 +35,12 @@ def case(site):
     node.sql(*["INSERT INTO t VALUES (2)"] * 10)
     node.process.terminate()
     node.process.wait()
-    left = node.start().value("SELECT count(*) FROM t")
+    node.wait = False
+    node.start()
+    assert until(lambda: node.ready() or node.awaits_operator(), 60)
+    if not node.ready():
+        node.use(b)
+    left = node.value("SELECT count(*) FROM t")
     expect(left == "11", f"of 11 confirmed rows the restarted node reads {left}; the primary has {b.value('SELECT count(*) FROM t')}")
 
 

@@ -25,7 +25,7 @@ def case(site):
     new.promote()
     if CONTROL:
         stop(replaced)
-    node = site.proxy(url, env=state)
+    node = site.proxy(url, env=state, use=new)
     stop(replaced)
     old.stop()
     node.sql("INSERT INTO t VALUES ('first')")
@@ -36,7 +36,7 @@ def case(site):
     old.start()
     node.wait = False
     node.start()
-    assert until(lambda: node.ready() or "before its restart" in node.log(), 60)
+    assert until(lambda: node.ready() or node.awaits_operator(), 60)
     if node.ready():
         node.sql("INSERT INTO t VALUES ('second')")
     expect(not old.sql("TABLE t"), f"the restarted node has confirmed a row on the older timeline, which has {old.sql('TABLE t')}")

@@ -25,11 +25,14 @@ def case(site):
         node.process.wait()
         node.wait = False
         node.start()
-        assert until(lambda: node.ready() or "PAUSE" in node.get("/readyz")[1], 60)
+        assert until(lambda: node.ready() or node.awaits_operator(), 60)
         with contextlib.suppress(Refused):
             node.sql("INSERT INTO payment VALUES (1)")
     expect(not old.sql("TABLE payment"), "the node confirmed a row that only the old primary has")
     new.start()
+    assert until(lambda: node.ready() or "both take writes" in node.get("/readyz")[1], 60)
+    if not node.ready():
+        node.use(new)
     expect(until(node.ready, 60), "the node does not take the true primary")
     node.sql("INSERT INTO payment VALUES (2)")
     expect(new.sql("TABLE payment"), "the true primary lacks the row")

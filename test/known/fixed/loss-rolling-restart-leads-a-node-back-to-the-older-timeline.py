@@ -9,13 +9,17 @@ Control: each node has its own folder.
 
 import signal
 
-from rig import CONTROL, HOST, expect, main
+from rig import CONTROL, HOST, expect, main, until
 
 
-def restart(node):
+def restart(node, primary):
     node.signal(signal.SIGTERM)
     node.process.wait()
+    node.wait = False
     node.start()
+    assert until(lambda: node.ready() or node.awaits_operator(), 60)
+    if not node.ready():
+        node.use(primary)
 
 
 def case(site):
@@ -26,11 +30,11 @@ def case(site):
     state = None if CONTROL else {"XDG_STATE_HOME": f"{site.dir}/state"}
     a, b = site.proxy(url, env=state), site.proxy(url, env=state)
     new.promote()
-    restart(a)
+    restart(a, new)
     a.sql("INSERT INTO t VALUES ('a')")
-    restart(b)
+    restart(b, new)
     b.sql("INSERT INTO t VALUES ('b')")
-    restart(a)
+    restart(a, new)
     a.sql("INSERT INTO t VALUES ('a again')")
     rows = "SELECT string_agg(v, ', ' ORDER BY v) FROM t"
     expect(

@@ -22,6 +22,7 @@ def case(site):
     node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{drill.port}/postgres?sslmode=disable")
     drill.promote()
     drill.sql("CHECKPOINT")
+    node.resists(drill, primary, 60)
     client, console = node.wire(), node.wire(database="pgcarpool")
     for _ in range(12):  # well past the two seconds in which a promotion counts as a failover
         client.must("INSERT INTO t VALUES (1)")
@@ -41,7 +42,8 @@ def case(site):
     until(lambda: "generation=2" in node.log(), 8 if HOW == "ahead" else 2)
     primary.start()
     console.must("RESUME") if HOW == "pause" else None
-    assert until(lambda: "generation=2" in node.log() and node.ready(), 60)
+    assert until(lambda: "generation=2" in node.log() and node.ready() or "both take writes" in node.get("/readyz")[1], 60)
+    node.resists(drill, primary, 0.1)
     left, port = node.sql("SELECT count(*), inet_server_port() FROM t")[0]
     expect(
         left == "12",

@@ -4,8 +4,6 @@ Who meets it: two failovers in a row, with old primaries that nobody fences.
 Control: only the true primary returns.
 """
 
-import time
-
 from rig import CONTROL, HOST, Node, expect, main, until
 
 
@@ -20,7 +18,6 @@ def case(site):
     third.promote()
     third.sql("CHECKPOINT")
     third.stop()
-    time.sleep(2)  # the server tells the time of a promotion in whole seconds
     first.start()
 
     def listing(*servers):
@@ -29,15 +26,15 @@ def case(site):
 
     node = Node(site, listing(first, second, third), [])
     node.command[node.command.index("--upstream")] = "--config"
-    node.start()
+    node.start(use=first)
     console = node.wire(database="pgcarpool")
     node.sql("INSERT INTO t VALUES ('early')")
     third.start()
-    assert until(lambda: f"{third.port} was promoted before" in node.get("/readyz")[1], 60)
+    assert until(lambda: f"{third.port} both take writes" in node.get("/readyz")[1], 60)
     if not CONTROL:
         second.start()
         assert until(lambda: "authorized: user=proxy" in second.log(), 60)
-        until(lambda: f"{second.port} was promoted before" in node.get("/readyz")[1], 3)
+        until(lambda: f"{second.port} both take writes" in node.get("/readyz")[1], 3)
     listing(first, third)  # the second is clearly a wrong one
     console.must("RELOAD")
     if until(node.ready, 3) and not until(lambda: not node.ready(), 5):

@@ -37,7 +37,7 @@ def case(site):
     old.start()
     node.wait = False
     node.start()
-    assert until(lambda: node.ready() or "before its restart" in node.log(), 60)
+    assert until(lambda: node.ready() or node.awaits_operator(), 60)
     expect(not works(node, "INSERT INTO t VALUES (2)"), "a row was confirmed on the old primary")
 
 

@@ -1,6 +1,6 @@
-"""The documented failback by restart and PAUSE cannot be made if the later primary is fenced by refusing logins: the console admits nobody.
+"""The documented failback by restart and USE cannot be made if the later primary is fenced by refusing logins: the console admits nobody.
 
-/readyz and the log then blame pg_hba.conf, and do not name the host that waits for a PAUSE.
+/readyz and the log then blame pg_hba.conf, and do not name the host that waits for the operator.
 
 Who meets it: a failback; mild, since stopping that server or taking it off the list works. 30c8bcd7 and f9b920d need no PAUSE there.
 Control: the later primary is stopped.
@@ -35,7 +35,7 @@ def case(site):
     first.start()
     node.wait = False
     node.start()
-    expect(until(lambda: works(node, "PAUSE", database="pgcarpool"), 60, 0.2), f"the console admits nobody; /readyz: {node.get('/readyz')}")
+    expect(until(lambda: works(node, f'USE "{HOST}:{first.port}"', database="pgcarpool"), 60, 0.2), f"the console admits nobody; /readyz: {node.get('/readyz')}")
 
 
 main(case)

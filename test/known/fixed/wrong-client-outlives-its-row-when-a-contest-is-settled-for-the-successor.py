@@ -4,8 +4,6 @@ Who meets it: a successor that had done more work than the old primary, and came
 Control: the successor was shut down cleanly.
 """
 
-import time
-
 from rig import CONTROL, HOST, Node, expect, main, until
 
 
@@ -17,7 +15,6 @@ def case(site):
     new.promote()
     new.sql("DO 'BEGIN FOR i IN 1..300 LOOP INSERT INTO t VALUES (i); COMMIT; END LOOP; END'", "SELECT pg_switch_wal()", "CHECKPOINT")
     new.stop("fast" if CONTROL else "immediate")
-    time.sleep(2)  # the server tells the time of a promotion in whole seconds
     old.start()
 
     def listing(*servers):
@@ -26,11 +23,11 @@ def case(site):
 
     node = Node(site, listing(old, new), [])
     node.command[node.command.index("--upstream")] = "--config"
-    node.start()
+    node.start(use=old)
     client, console = node.wire(), node.wire(database="pgcarpool")
     client.must("INSERT INTO t VALUES ('early')")
     new.start()
-    assert until(lambda: "rows that the other lacks" in node.get("/readyz")[1], 60)
+    assert until(node.awaits_operator, 60)
     listing(new)
     console.must("RELOAD")
     assert until(node.ready, 60)

@@ -113,6 +113,7 @@ func (s *site) startNode(ctx context.Context, n *node) (err error) {
 	}
 	n.Proxy, err = cluster.StartProxy(ctx, cluster.ProxyOptions{
 		Binary: s.config.Binary, Upstream: url(n.hosts[:]...), Flags: s.config.ProxyFlag, Log: s.config.ProxyLog,
+		Env: []string{"PGCARPOOL_UPSTREAM_FENCED=true"}, // a primary that is lost stays listed, and never comes back
 	})
 	return err
 }

@@ -1,4 +1,4 @@
-package backend
+package primary
 
 import (
 	"context"
@@ -8,12 +8,10 @@ import (
 // Of a node's processes only the newest chooses the primary. It uses a new one only once the others have left the old.
 
 // Appointment names the run of a server that a node uses. It is zero if the node may use none.
-type Appointment struct {
-	Place
-	Started string // "" if the newest process has yet to meet it
-}
+// Its Started is "" if the newest process has yet to meet that run.
+type Appointment Run
 
-func (c *Conn) appointment() Appointment { return Appointment{c.place(), c.server.started} }
+var errNotAppointed = errors.New("the node's newest process does not use it")
 
 // Herald makes an appointment known to the node's other processes.
 type Herald func(context.Context, Appointment) error
@@ -21,32 +19,39 @@ type Herald func(context.Context, Appointment) error
 // SetHerald must come before the first dial.
 func (u *Upstream) SetHerald(herald Herald) { u.herald = herald }
 
+// Follows reports whether a newer process chooses for this one.
+func (u *Upstream) Follows() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.appointed != nil
+}
+
 // announce leaves standbys out, of which each process may use another.
 func (u *Upstream) announce(ctx context.Context, a Appointment) error {
-	u.mu.Lock()
-	follows := u.appointed != nil
-	u.mu.Unlock()
-	if u.herald == nil || u.config.Standby || follows {
+	if u.herald == nil || u.Config().Standby || u.Follows() {
 		return nil
 	}
 	return u.herald(ctx, a)
 }
 
-// Lead has this process choose from now on.
+// Lead has this process choose from now on. If the last leader used no server, it needs evidence anew.
 func (u *Upstream) Lead() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	if u.appointed != nil && u.appointed.Address == "" {
+		u.memory.Contested = true
+	}
 	u.appointed = nil
 }
 
 // Reannounce makes the present choice known.
 func (u *Upstream) Reannounce(ctx context.Context) error {
-	u.electing.Lock()
-	defer u.electing.Unlock()
+	u.choosing.Lock()
+	defer u.choosing.Unlock()
 	var a Appointment
 	u.mu.Lock()
-	if u.Lists(u.primary.address) && !u.Lists(u.contest.By) {
-		a = Appointment{u.place(), u.primary.started}
+	if m := u.memory; u.Lists(m.Address) && !m.Contested {
+		a = Appointment{m.Place, u.started}
 	}
 	u.mu.Unlock()
 	return u.announce(ctx, a)
@@ -56,24 +61,17 @@ func (u *Upstream) Reannounce(ctx context.Context) error {
 func (u *Upstream) Follow(a Appointment) (deposed bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if a.Started == "" && a.Place == u.place() {
-		a.Started = u.primary.started
+	if a.Started == "" && a.Place == u.memory.Place {
+		a.Started = u.started
 	}
-	u.appointed, deposed = &a, a.Started != u.primary.started || a.Started == ""
+	u.appointed, deposed = &a, a.Started != u.started || a.Started == ""
+	u.memory.Contested = false // the leader judges that
 	if deposed && a.Address != "" {
-		u.moveTo(a.Place)
-		u.prefer(a.Address)
+		u.remember(u.memory.moveTo(Run(a)))
+		u.started = ""
 	}
 	return deposed
 }
 
-// checkAppointed needs u.mu.
-func (u *Upstream) checkAppointed(c *Conn) error {
-	if u.appointed != nil && u.appointed.Started != c.server.started {
-		return errors.New("the node's newest process does not use it")
-	}
-	return nil
-}
-
-// Lists reports whether an address is among the hosts.
-func (u *Upstream) Lists(address string) bool { return u.target.Load().placeOf(address) >= 0 }
+// mayUse needs u.mu.
+func (u *Upstream) mayUse(r Run) bool { return u.appointed == nil || u.appointed.Started == r.Started }

@@ -1,0 +1,144 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+// DialOptions are the particulars of one dial.
+type DialOptions struct {
+	Params  settings.Set // further startup parameters
+	Paused  bool         // see Orders
+	Patient bool         // it is for connected clients, who wait out a failover
+}
+
+// ErrDemoted matches a dial's error if the primary still runs, but may no longer be used.
+var ErrDemoted = errors.New("no longer the primary")
+
+type demoted struct{ error }
+
+func (d demoted) Unwrap() []error { return []error{d.error, ErrDemoted} }
+
+var errFence = errors.New("the primary refuses the proxy's own login too, so it may have been fenced")
+
+// Dial logs in to the primary, with the login's present defaults.
+func (u *Upstream) Dial(ctx context.Context, login backend.Login, kind backend.Kind) (*backend.Conn, error) {
+	c, err := u.DialWith(ctx, login, kind, DialOptions{})
+	return c, abandoned(err)
+}
+
+// DialWith logs in at the primary's host, and calls the roll unless that settles it. It starts again if another dial meanwhile
+// finds the primary elsewhere. If the error is a *backend.Unanswered, the caller must await it.
+func (u *Upstream) DialWith(ctx context.Context, login backend.Login, kind backend.Kind, options DialOptions) (*backend.Conn, error) {
+	for {
+		u.mu.Lock()
+		tenure := u.tenure
+		u.mu.Unlock()
+		attempt, stop := context.WithCancel(ctx)
+		detach := context.AfterFunc(tenure, stop) // the old primary's host may never answer
+		c, err := u.dialOnce(attempt, u.newRoll(caller{login, kind, options.Params}, options.Paused))
+		if options.Patient && kind != backend.Own && u.refusesAll(attempt, err) {
+			err = errFence
+		}
+		detach()
+		stop()
+		if err == nil || isUnanswered(err) || tenure.Err() == nil || ctx.Err() != nil {
+			return c, err
+		}
+	}
+}
+
+func (u *Upstream) dialOnce(ctx context.Context, r *roll) (*backend.Conn, error) {
+	own, first := r.by.kind == backend.Own, &r.answers[0]
+	if first.Address == r.primary && (!own || !u.silent.Load()) { // one that has been silent so long gets no head start
+		*first = u.visit(ctx, r.primary, r.by)
+		if first.conn != nil && u.admit(*first) || isUnanswered(first.err) || backend.IsLoginRefusal(first.err) && !own {
+			return first.conn, first.err
+		}
+	}
+	defer r.close()
+	r.call(ctx)
+	if i := slices.IndexFunc(r.answers, func(a answer) bool { return isUnanswered(a.err) }); i >= 0 {
+		return nil, r.answers[i].err
+	}
+	return r.conclude(ctx)
+}
+
+func isUnanswered(err error) bool {
+	_, late := errors.AsType[*backend.Unanswered](err)
+	return late
+}
+
+func abandoned(err error) error {
+	if late, ok := errors.AsType[*backend.Unanswered](err); ok {
+		late.Abandon()
+	}
+	return err
+}
+
+// refusesAll reports whether one of several hosts has shut out a client's login, and the proxy's own in the same way.
+func (u *Upstream) refusesAll(ctx context.Context, err error) bool {
+	r, refused := errors.AsType[*backend.Refusal](err)
+	if !refused || !u.Lists(u.Primary()) || len(u.Hosts()) == 1 || r.Err.Code != "28000" && r.Err.Code != "55000" {
+		return false
+	}
+	a := u.visit(ctx, u.Primary(), u.ownCaller())
+	if a.conn != nil {
+		a.conn.Quit()
+	}
+	return wire.HasCode(a.err, r.Err.Code) || ctx.Err() != nil // as when the node has moved meanwhile
+}
+
+// DialCandidate logs in to the server that the latest Objection was about, which has accepted the proxy's own login.
+// It leaves the node where it is.
+func (u *Upstream) DialCandidate(ctx context.Context, login backend.Login, kind backend.Kind) (*backend.Conn, error) {
+	address := u.candidate.Load()
+	if address == nil {
+		return nil, errors.New("no host takes writes")
+	}
+	c, err := u.DialAt(ctx, *address, login, kind, settings.Set{}, func(*backend.Conn) error { return nil })
+	return c, abandoned(err)
+}
+
+// failure says why a roll call has come to nothing. A refusal may be a standby's, so it counts only if nothing else explains.
+func (r *roll) failure(choice Choice) error {
+	var refused, failures error
+	demotes := choice.Memory.Contested && r.primary != ""
+	for _, a := range r.answers {
+		switch atPrimary := a.Address == r.primary; {
+		case a.err == nil:
+		case backend.IsLoginRefusal(a.err) && atPrimary && !demotes: // its clients may still get in
+			return a.err
+		case backend.IsLoginRefusal(a.err) && choice.Objection == nil:
+			refused = a.err
+		case a.answers() && choice.Objection != nil && !atPrimary:
+		default:
+			demotes = demotes || atPrimary && errors.Is(a.err, backend.ErrNotPrimary)
+			if failure := fmt.Errorf("%s: %w", a.Address, a.err); failures == nil {
+				failures = failure
+			} else {
+				failures = fmt.Errorf("%w; %w", failures, failure)
+			}
+		}
+	}
+	switch {
+	case choice.Objection != nil && failures != nil:
+		failures = fmt.Errorf("%w (%s)", choice.Objection, failures.Error())
+	case choice.Objection != nil:
+		failures = choice.Objection
+	case refused != nil && (r.primary == "" || failures == nil):
+		return refused
+	case failures == nil:
+		failures = errors.New("no host that answers may be used")
+	}
+	if demotes {
+		return demoted{failures}
+	}
+	return failures
+}

@@ -1,0 +1,148 @@
+package primary
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Memory is all that a node knows of an upstream's servers. An upgrade hands it over, under names that other versions share.
+// No disk gets it, since what a disk says may be out of date. Its lists and its map are replaced, and never changed.
+type Memory struct {
+	Run                // the last that was chosen
+	Contested bool     // another host has taken writes since, so that it must be chosen anew
+	Covers    []string // the hosts that are known not to have replaced it
+	Progress
+
+	Left   []string            // the clusters of earlier primaries
+	Former []Place             // earlier primaries at other addresses
+	Others map[string]Sighting // by address
+}
+
+// Progress is how far the health checks have seen the primary get.
+type Progress struct {
+	Position           // a synchronous standby has this much too
+	Confirmed Position // that, as of the last check at which a client could be told of a commit
+	Alive     time.Time
+}
+
+// Sighting is the latest that is known of a host other than the primary.
+type Sighting struct {
+	Run
+	At      time.Time
+	Standby bool // this run has been seen in recovery, so it was promoted under the node's eyes, if at all
+
+	// A run that takes writes is one of these, or else nothing is noted of it.
+	Rival     time.Time // since when it may be the true primary
+	Dismissed bool      // it is not
+
+	MayBeDrill bool // it has taken writes beside another for longer than fenceDelay, or may have while the node was not looking
+}
+
+func (s Sighting) writes() bool { return s.isRival() || s.Dismissed }
+
+func (s Sighting) isRival() bool { return !s.Rival.IsZero() }
+
+const (
+	// fenceDelay is how long after a promotion an operator may stop the old primary, and have that count as a failover.
+	fenceDelay = 2 * time.Second
+	// longestBlink is how long a node may have been paused or cut off, and still count a promotion as seen.
+	longestBlink = 10 * time.Second
+)
+
+// Writers returns the other hosts that took writes when they last answered.
+func (m Memory) Writers() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.Others)), func(address string) bool { return !m.Others[address].writes() })
+}
+
+// sighting returns what is known of a run, under whatever address.
+func (m Memory) sighting(r Run) Sighting {
+	var latest Sighting
+	for _, s := range m.Others {
+		if s.Started == r.Started && s.At.After(latest.At) {
+			latest = s
+		}
+	}
+	return latest
+}
+
+// isPrimary reports whether the run that was last chosen still takes writes there.
+func (m Memory) isPrimary(r Report) bool { return r.State == Writable && r.Started == m.Started }
+
+// isHome reports whether a server is of the node's cluster, if the node knows which that is.
+// One that has ceased to tell is believed only at the primary's own address.
+func (m Memory) isHome(p Place) bool {
+	return m.System == "" || p.System == m.System || p.System == "" && p.Address == m.Address
+}
+
+// note takes a roll call, and forgets the hosts that are not in it.
+func (m Memory) note(reports []Report, paused bool) Memory {
+	others, covers := map[string]Sighting{}, []string(nil)
+	for _, r := range reports {
+		s := m.observe(r, reports, paused)
+		if s.Started != "" {
+			others[r.Address] = s
+		}
+		m.Contested = m.Contested || s.isRival()
+		harmless := m.isPrimary(r) || r.answers() && r.State != Writable && !r.succeeds(m.Place)
+		if slices.Contains(m.Covers, r.Address) || harmless && slices.ContainsFunc(reports, m.isPrimary) {
+			covers = append(covers, r.Address)
+		}
+	}
+	m.Others, m.Covers = others, covers
+	return m
+}
+
+// observe returns what is known of r's host from now on.
+func (m Memory) observe(r Report, all []Report, paused bool) Sighting {
+	last := m.Others[r.Address]
+	switch {
+	case r.State == Silent && last.Dismissed && !m.isHome(last.Place) && slices.ContainsFunc(all, m.isPrimary):
+		return Sighting{} // it has been stopped, as for a move to its cluster
+	case !r.answers(), r.Asked.Before(last.At):
+		return last
+	case r.Started == m.Started && r.State != Standby:
+		return Sighting{}
+	}
+	s := m.sighting(r.Run)
+	if r.State != Writable {
+		return Sighting{Run: r.Run, At: r.Asked, Standby: r.State == Standby || s.Standby && !s.MayBeDrill}
+	}
+	s.Run, s.At, s.MayBeDrill = r.Run, r.Asked, s.MayBeDrill || r.Asked.Sub(s.At) > longestBlink
+	switch superseded := !m.isHome(r.Place) || !s.Standby && (slices.Contains(m.Former, r.Place) || m.succeeds(r.Place)); {
+	case s.Dismissed:
+		return s
+	case superseded && slices.ContainsFunc(all, func(p Report) bool { return m.isPrimary(p) && p.Asked.After(r.Asked) }):
+		return Sighting{Run: r.Run, At: r.Asked, Dismissed: true}
+	case superseded, r.Address == m.Address && !s.Standby:
+		return last
+	case !s.isRival():
+		s.Rival = r.Asked
+	}
+	for _, other := range all {
+		switch {
+		case other.State != Writable, other.Started == r.Started, m.ignores(other, r):
+		case paused || other.Stuck: // no client's row has gone there meanwhile
+			s.Rival = r.Asked
+		case other.Asked.Sub(s.Rival) > fenceDelay:
+			s.MayBeDrill = true
+		}
+	}
+	return s
+}
+
+// moveTo remembers what the node leaves for a new primary.
+func (m Memory) moveTo(next Run) Memory {
+	m.Former = slices.DeleteFunc(slices.Clone(m.Former), func(p Place) bool { return p == next.Place || p == m.Place })
+	if m.Address != "" && m.Address != next.Address && (m.Started != next.Started || next.Started == "") {
+		m.Former = append(m.Former, m.Place)
+	}
+	m.Left = slices.DeleteFunc(slices.Clone(m.Left), func(system string) bool { return system == next.System })
+	if !next.mayBeOf(m.Place) {
+		m.Left, m.Position, m.Confirmed = append(m.Left, m.System), Position{}, Position{}
+	}
+	m.Run = Run{Place{next.Address, cmp.Or(next.System, m.System), cmp.Or(next.Timeline, m.Timeline)}, next.Started}
+	m.Contested, m.Covers = false, nil
+	return m
+}

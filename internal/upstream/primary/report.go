@@ -1,0 +1,74 @@
+package primary
+
+import "time"
+
+// Place is what a restart of a server leaves as it was. Each promotion starts a higher timeline.
+type Place struct {
+	Address  string `json:"Primary"`
+	System   string // the cluster's identifier, or "" if the server does not tell
+	Timeline uint64 // or 0, likewise
+}
+
+// succeeds reports whether p is known to have been promoted since other.
+func (p Place) succeeds(other Place) bool {
+	return p.mayBeOf(other) && other.Timeline != 0 && p.Timeline > other.Timeline
+}
+
+// mayBeOf reports whether the two are not known to be of different clusters.
+func (p Place) mayBeOf(other Place) bool {
+	return p.System == other.System || p.System == "" || other.System == ""
+}
+
+// Run is a server from its start to its stop. A promotion does not end it.
+type Run struct {
+	Place
+	Started string // tells it from all others
+}
+
+// Position is a place in a cluster's history. It is zero if the server does not tell.
+type Position struct {
+	LSN uint64
+	XID uint64 // the first that had not finished
+}
+
+// Resumption is where a server's last recovery ended. If it has had none, its latest checkpoint stands in.
+type Resumption struct {
+	Position
+	Clean bool // it has had none, so its log may have grown since it was restored or promoted
+}
+
+// lacks reports whether the server has lost transactions from before other.
+// The log alone grows without any, and a checkpoint may be older than the end of a recovery.
+func (r Resumption) lacks(other Position) bool {
+	return r != Resumption{} && r.XID < other.XID && (r.Clean || r.LSN < other.LSN)
+}
+
+// State is what a host is, as far as a login has shown.
+type State uint8
+
+// A standby without hot_standby is Silent, and so is a server that refuses the login.
+const (
+	Unasked State = iota
+	Silent
+	Late // the primary, if it has not had connect-timeout to answer
+	Standby
+	ReadOnly
+	Writable
+)
+
+// Report is one host's answer in a roll call. Its times are by this machine's clock.
+type Report struct {
+	Run
+	State    State
+	Asked    time.Time // when the login began
+	Answered time.Time // when it had shown the state
+	Born     time.Time // when the run began; zero if unknown
+	LSN      uint64    // how far its log goes
+
+	// The rest is of a Writable one.
+	Resumed   Resumption
+	Stuck     bool // it can confirm nothing, for want of a synchronous standby
+	Witnessed bool // another node uses this run, and has evidence that covers the same hosts
+}
+
+func (r Report) answers() bool { return r.State >= Standby }

@@ -1,0 +1,92 @@
+package primary
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// This file has the roll calls that no dial asks for.
+
+// seekLimit is for a login at another host while the primary is late, since that host may be silent too.
+const seekLimit = time.Second
+
+// chooses reports whether this process has a primary, and others to compare it with.
+func (u *Upstream) chooses() bool { return u.Generation() > 0 && !u.Config().Standby && !u.Follows() }
+
+// scout asks one other host while the primary is in use. If that host takes writes, works tells whether the primary still does.
+// It chooses nothing: a rival fails the next check, and the outage that follows calls the roll.
+func (u *Upstream) scout(ctx context.Context, address string, paused bool, works func() bool) {
+	r := u.newRoll(u.ownCaller(), paused)
+	defer r.close()
+	i := slices.IndexFunc(r.answers, func(a answer) bool { return a.Address == address })
+	if i <= 0 || r.answers[0].Address != r.primary || !u.chooses() {
+		return
+	}
+	r.answers[i] = u.visit(ctx, address, r.by)
+	r.answers[0].Report = Report{Run: u.Memory().Run, State: Late}
+	if asked := time.Now(); r.answers[i].State != Writable || works() {
+		mark := u.LastMark()
+		r.answers[0].State, r.answers[0].Asked, r.answers[0].Stuck = Writable, asked, mark != nil && mark.Standby && mark.Absent
+	}
+	u.choosing.Lock()
+	defer u.choosing.Unlock()
+	if u.Generation() == r.generation {
+		u.note(ctx, u.Memory().note(r.reports(), paused))
+	}
+}
+
+// seekSuccessor is for when a check of the primary is late, and does not wait for that. It reports whether it has found a primary.
+func (u *Upstream) seekSuccessor(ctx context.Context, paused bool) (found bool) {
+	r := u.newRoll(u.ownCaller(), paused)
+	defer r.close()
+	last := u.checked.Load()
+	if r.answers[0].Address != r.primary || !u.chooses() {
+		return false
+	}
+	if r.early = !u.silent.Load(); last == nil || !last.Unheard() { // a busy server needs no further login, unless it is about to be left
+		r.record(0, answer{Report: silence(r.primary)})
+	}
+	seeking, stop := context.WithTimeout(ctx, seekLimit+lastChance)
+	defer stop()
+	if r.call(seeking); ctx.Err() != nil {
+		return false
+	}
+	c, err := r.conclude(ctx)
+	if err == nil {
+		c.Quit()
+	}
+	return err == nil
+}
+
+// use takes the operator's word that a host is the primary, whatever the others are. It holds for this run of it.
+func (u *Upstream) use(ctx context.Context, address string) error {
+	r := u.newRoll(u.ownCaller(), false)
+	defer r.close()
+	r.orders.Named = address
+	r.call(ctx)
+	for _, a := range r.answers {
+		if a.Address == address && a.conn == nil {
+			return fmt.Errorf("%s cannot be used: %w", address, cmp.Or(a.err, ctx.Err()))
+		}
+	}
+	c, err := r.conclude(ctx)
+	if err == nil {
+		c.Quit()
+	}
+	return err
+}
+
+// lookBack reads how far a primary that still answers has got, so that a successor which has all of that costs no client its session.
+func (u *Upstream) lookBack(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, u.Config().ConnectTimeout)
+	defer cancel()
+	if last := u.checked.Load(); last != nil {
+		if c, err := u.DialBeside(ctx, last); err == nil {
+			_ = u.followHistory(ctx, c) // the last check then counts
+			c.Quit()
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package primary
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+// This file makes a Report of a login at one host. Each fact has a query of its own, since a server may withhold any.
+
+const (
+	systemSQL = backend.Alike + "SELECT system_identifier FROM pg_control_system()"
+	uptimeSQL = backend.Alike + "SELECT date_part('epoch', now() - pg_postmaster_start_time())::numeric"
+
+	// writtenSQL takes the timeline from the name of the WAL file, since the control file has it only after a checkpoint.
+	writtenSQL  = backend.Alike + "SELECT ('x' || left(pg_walfile_name(lsn), 8))::bit(32)::int8, lsn - '0/0' FROM pg_current_wal_lsn() lsn"
+	receivedSQL = backend.Alike + `SELECT greatest(timeline_id, min_recovery_end_timeline), greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn(), '0/0') - '0/0'
+FROM pg_control_checkpoint(), pg_control_recovery()`
+
+	resumedSQL = backend.Alike + `SELECT COALESCE(pg_last_wal_replay_lsn(), checkpoint_lsn) - '0/0',
+(split_part(next_xid, ':', 1)::int8 << 32) + split_part(next_xid, ':', 2)::int8, pg_last_wal_replay_lsn() IS NULL FROM pg_control_checkpoint()`
+
+	stuckSQL = backend.Alike + "SELECT current_setting('synchronous_standby_names'), " + backend.CandidatesSQL
+)
+
+var errInRecovery = fmt.Errorf("%w: it is a standby", backend.ErrNotPrimary)
+
+// caller is whose login calls the roll.
+type caller struct {
+	login  backend.Login
+	kind   backend.Kind
+	params settings.Set
+}
+
+func (u *Upstream) ownCaller() caller { return caller{login: u.Own(), kind: backend.Own} }
+
+// answer is what came of a login at one host. Only a server of the wanted kind leaves a backend.
+type answer struct {
+	Report
+	traces traces
+	conn   *backend.Conn
+	err    error
+}
+
+func silence(address string) Report {
+	return Report{Run: Run{Place: Place{Address: address}}, State: Silent, Asked: time.Now()}
+}
+
+// visit reports Unasked if ctx ends first.
+func (u *Upstream) visit(ctx context.Context, address string, by caller) answer {
+	blank := silence(address)
+	var a answer
+	conn, err := u.DialAt(ctx, address, by.login, by.kind, by.params, func(c *backend.Conn) error {
+		a.Report = blank
+		return u.read(c, &a, by)
+	})
+	if a.conn, a.err = conn, err; err != nil && (!errors.Is(err, backend.ErrNotPrimary) || a.Started == "") {
+		a.Report = blank
+	}
+	switch m := u.Memory(); {
+	case err != nil && ctx.Err() != nil:
+		a.State = Unasked
+	case address != m.Address || by.kind != backend.Own:
+	case backend.IsTimeout(err):
+		u.silent.Store(true)
+	case wire.HasCode(err, "53300") && m.Started != "" && !u.Config().Standby: // a full server is not fenced
+		a.Run, a.State = m.Run, Writable
+	}
+	return a
+}
+
+// judge says what a server is, and why that is not what the upstream wants.
+// A lone read-only host is still used, so that clients get the server's own errors.
+func (u *Upstream) judge(inRecovery, readOnly bool) (State, error) {
+	switch wantsStandby := u.Config().Standby; {
+	case wantsStandby && inRecovery:
+		return Standby, nil
+	case wantsStandby:
+		return Writable, backend.NotStandby{}
+	case inRecovery:
+		return Standby, errInRecovery
+	case readOnly && len(u.Hosts()) > 1:
+		return ReadOnly, backend.ErrReadOnly
+	}
+	return Writable, nil
+}
+
+// read fills a in. A login to the run that the node is using needs no query.
+func (u *Upstream) read(c *backend.Conn, a *answer, by caller) (err error) {
+	var unwanted error
+	a.Started = c.Started
+	if a.State, unwanted = u.judge(c.InRecovery, c.ReadOnly); u.Config().Standby && unwanted == nil {
+		if a.Started, err = u.readCrashes(c); err != nil {
+			return err
+		}
+	}
+	u.mu.Lock()
+	m, inUse, appointed, database := u.memory, u.uses(a.Run), u.appointed, u.history.tally.database
+	u.mu.Unlock()
+	switch {
+	case unwanted != nil && (appointed != nil || u.Config().Standby):
+		return unwanted
+	case appointed != nil && appointed.Started != a.Started:
+		return errNotAppointed
+	case unwanted == nil && inUse:
+		a.Run = m.Run
+		return nil
+	case unwanted == nil && c.Blind() && by.kind != backend.Own && len(u.Hosts()) > 1:
+		return errors.New("the login cannot see whether it is read-only, and the proxy's own login has yet to")
+	}
+	q := questions{conn: c}
+	if row := q.ask(systemSQL, 1); row != nil {
+		a.System = row[0]
+	}
+	if !u.Config().Standby {
+		q.readLog(a)
+	}
+	own := by.login.User == u.Own().User && by.login.Database == u.Own().Database
+	if a.State == Writable {
+		a.traces = q.readTraces(a.Resumed.Clean, database)
+		a.Witnessed = own && q.findWitness(u.Hosts())
+	}
+	// A client's role may just lack the right, so only the proxy's own login may accept a server that does not tell.
+	untold := a.System == "" || !u.Config().Standby && (a.Timeline == 0 || a.State == Writable && a.Resumed == Resumption{})
+	if untold && !own {
+		a.Started = ""
+		return cmp.Or(q.err, unwanted, errors.New("the role may not read its timeline, and the proxy's own login has yet to"))
+	}
+	if by.kind != backend.Own && m.Address != "" && m.Timeline == 0 { // or the next primary would have to tell it to the proxy's own login
+		a.Timeline = 0
+	}
+	return cmp.Or(q.err, unwanted)
+}
+
+// questions are put to a backend during its login. After the first error there are no answers.
+type questions struct {
+	conn *backend.Conn
+	err  error
+}
+
+func (q *questions) ask(sql string, columns int) (row []string) {
+	if q.err == nil {
+		row, q.err = q.conn.ReadRow(sql, columns)
+	}
+	return row
+}
+
+func (q *questions) number(text string) uint64 {
+	n, err := strconv.ParseUint(text, 10, 64)
+	q.err = cmp.Or(q.err, err)
+	return n
+}
+
+// moment takes a query for an age in seconds, so that no clocks need agree. It returns zero if that is unknown or makes no sense.
+func (q *questions) moment(sql string) time.Time {
+	if row := q.ask(sql, 1); row != nil {
+		if age, err := time.ParseDuration(row[0] + "s"); err == nil && age >= 0 {
+			return time.Now().Add(-age)
+		}
+	}
+	return time.Time{}
+}
+
+func (q *questions) readLog(a *answer) {
+	sql := writtenSQL
+	if a.State == Standby {
+		sql = receivedSQL
+	}
+	if row := q.ask(sql, 2); row != nil {
+		a.Timeline, a.LSN = q.number(row[0]), q.number(row[1])
+	}
+	if a.Answered, a.Born = time.Now(), q.moment(uptimeSQL); a.State != Writable {
+		return
+	}
+	if row := q.ask(resumedSQL, 3); row != nil {
+		a.Resumed = Resumption{Position{q.number(row[0]), q.number(row[1])}, row[2] == "t"}
+	}
+	if row := q.ask(stuckSQL, 2); row != nil {
+		a.Stuck = row[0] != "" && q.number(row[1]) < uint64(backend.Quorum(row[0]))
+	}
+}
+
+// catchUp reads a's position again. A standby that was asked later may otherwise seem to be ahead.
+func (a *answer) catchUp(ctx context.Context) {
+	if rows, err := a.conn.Script(ctx, writtenSQL); err == nil && len(rows) == 1 && len(rows[0]) == 2 { // or the first reading counts
+		lsn, _ := strconv.ParseUint(rows[0][1], 10, 64)
+		a.LSN = max(a.LSN, lsn)
+	}
+}
