@@ -64,6 +64,7 @@ type event struct {
 	node     int
 	from, to time.Duration
 	undone   time.Duration
+	alone    bool // the primary had no standby, by which a node could tell that a crash has lost nothing
 }
 
 func (s *site) shuffle() (deck []kind) {
@@ -99,7 +100,7 @@ func (s *site) deal(ctx context.Context, run *load.Run) ([]event, error) {
 		if err != nil {
 			return nil, fmt.Errorf("before fault %d (%s): %w", len(events)+1, k.name, err)
 		}
-		e := event{kind: k, node: n.index, from: time.Since(run.Began())}
+		e := event{kind: k, alone: s.standby == nil, node: n.index, from: time.Since(run.Began())}
 		if err = k.inject(s, ctx, n); err == nil {
 			e.undone = time.Since(run.Began())
 			err = s.awaitRecovery(ctx, run)

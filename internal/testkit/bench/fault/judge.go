@@ -52,12 +52,17 @@ func (e event) explains(f failure) bool {
 		return f.Outcome == record.Uncertain && f.Code == record.Code{} || f.rejected()
 	}
 	switch {
-	case f.Outcome == record.Failed, f.passed, f.late:
+	case f.Outcome == record.Failed, f.passed, f.late, e.dismisses(f):
 		return true
 	case f.Code != unknownOutcome:
 		return false // some drivers answer any other end of a connection by resending
 	}
 	return f.route != unsent || e.kind.reach == silencesLinks || e.kind.reach == silencesPrimary
+}
+
+// dismisses reports whether the node has ended a client that a crash may have misled, before its request was sent.
+func (e event) dismisses(f failure) bool {
+	return e.alone && e.kind.reach == breaksPrimary && f.Code == shuttingDown && f.route == unsent
 }
 
 // judge finds the fault that explains each failure in the log. It rewrites the
@@ -82,7 +87,7 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 			f.passed = w.Row(token, a.Due).InTransaction || (a.Code != unknownOutcome && f.route == unsent && mayParse(w, &c, n))
 			f.late = a.Code == record.Code{} && f.route == unsent && followsError(w, &c, n)
 			if i := lastIndex(events, func(e event) bool { return e.explains(f) }); i >= 0 {
-				if reach := events[i].kind.reach; reach == drainsNode || (f.late && reach != killsNode) || (f.rejected() && reach == killsNode) {
+				if reach := events[i].kind.reach; reach == drainsNode || events[i].dismisses(f) && !f.passed || (f.late && reach != killsNode) || (f.rejected() && reach == killsNode) {
 					a.Outcome, a.Code = record.Failed, cmp.Or(a.Code, noConnection)
 				}
 				tallies[i].count(f)
