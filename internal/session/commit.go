@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,67 +10,47 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/durable"
 	"github.com/pgcarpool/pgcarpool/internal/session/flight"
 	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
+	"github.com/pgcarpool/pgcarpool/internal/session/residue"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
 
-// No success leaves before its commit is durable. A backend logs in with a durable level, which proved work cannot lower.
-// Any other commit waits for the node's barrier, and so does one that may have skipped a row, whose own commit may not have waited.
-// This file follows the replies, to know what has been committed. risk.go says what the statements may have done.
+// Package durable decides which commits wait for the barrier. Here it gets its facts, and the session waits.
 
 var errUnreplicated = errors.New("the commit stopped waiting for a standby")
 
-// deeds is what the replies have shown of some transactions.
-type deeds uint8
-
-const (
-	touched  deeds = 1 << iota // a message that may have stored something. By itself it vouches for no row that it has met
-	ran                        // a statement that may
-	storedNo                   // an INSERT or a MERGE, whose tag has no rows
-	foundNo                    // an UPDATE or a DELETE that could have merged, likewise
-	declared                   // a cursor, which may run within the commit
-	twoPhase                   // a command that needs the log, whatever was proved or has committed
-)
-
-// durability follows a backend's commits.
-type durability struct {
-	ticket barrier.Ticket
-
-	open      deeds // since the last commit, rollback or error
-	shaken    deeds // those before a rollback or error, which only a savepoint can have kept
-	split     deeds // those that a statement may have committed by itself, which no rollback undoes
-	committed deeds // and not yet been shown to be durable
-
-	temporary   bool // the client has temporary objects, whose definitions no proof sees
-	detached    bool // a transaction may have been prepared, which puts what it has made out of sight
-	onlyRead    bool // the server has shown, behind the last statement, that no table is locked for writing
-	mergeable   bool // one of the statements is not known never to merge, so its counts are promised what a flush's are
-	interrupted bool // a commit has stopped waiting for its standby, or a barrier has failed
-	completed   bool // the last reply for the client has ended a statement
+// risk weighs the transaction's commits. checked says that the check behind them has passed.
+func (l *link) risk(checked bool) durable.Risk {
+	return durable.Risk{Commits: &l.work.commits, Reach: &l.work.reach, Backend: l.Conn, Spoiled: l.residue.Spoiled() != residue.None, Checked: checked}
 }
+
+// inDoubt reports whether something has been committed that may not be durable, unless a check shows more.
+func (l *link) inDoubt() bool { return l.risk(false).NeedsBarrier() }
 
 // nothingCommits reports whether no message so far may have committed something that is yet to be secured.
 func (l *link) nothingCommits() bool {
-	return l.work.flight.Commit != flight.CommitsEarly && l.work.durable.committed|l.work.durable.split == 0
+	return l.work.flight.Commit != flight.CommitsEarly && !l.work.commits.MayHaveAny()
 }
 
 // noteAdmitted takes a statement that has been accounted for, and is about to be sent. It is nil for a FunctionCall.
 func (s *session) noteAdmitted(st *prepared.Statement) error {
 	l := s.link
 	autocommit := s.txn.Idle() && !l.work.flight.Block.Opens() && (st == nil || !st.Summary.Opens)
-	l.work.durable.temporary, l.work.durable.mergeable = s.holds&carry.Temporary != 0, l.work.durable.mergeable || autocommit && s.holds == 0 && s.couldMerge(st)
+	l.work.commits.Admit(s.holds&carry.Temporary != 0, !l.work.commits.Mergeable() && autocommit && s.holds == 0 && s.couldMerge(st))
 	commits := autocommit || st != nil && st.Summary.Has(classify.Commit)
-	switch l.work.durable.onlyRead = false; {
+	switch {
 	case !l.nothingCommits():
-	case commits && !l.work.flight.Executed && barrier.MarksMatter(l.Conn) && (!l.proved(true) || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.Conn)): // a check may fail
-		l.work.durable.ticket = s.m.barrier.FreshTicketFor(s.signals.Context(), l.Conn)
+	case commits && !l.work.flight.Executed && barrier.MarksMatter(l.Conn) && (!l.risk(true).Proved() || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.Conn)): // a check may fail
+		l.work.ticket = s.m.barrier.FreshTicketFor(s.signals.Context(), l.Conn)
 		return s.hearBackend()
 	default:
-		l.work.durable.ticket = barrier.TicketFor(l.Conn)
+		l.work.ticket = barrier.TicketFor(l.Conn)
 	}
 	return nil
 }
@@ -103,66 +82,15 @@ func (s *session) hearBackend() error {
 	return nil
 }
 
-// noteReply takes any reply for the client but an error. Even a Parse, a Bind or a Describe can run code.
-func (d *durability) noteReply(o *relay.Op, typ byte, body []byte) {
-	switch typ {
-	case wire.MsgCloseComplete:
-	case wire.MsgCommandComplete:
-		d.noteResult(o, bytes.TrimSuffix(body, []byte{0}))
-	case wire.MsgPortalSuspended, wire.MsgFunctionCallResponse:
-		d.open |= ran
-	default:
-		if st := cmp.Or(o.Stmt, o.Binds); st == nil || !onlyControls(st) {
-			d.open |= touched
-		}
-	}
+// noteReply takes any reply for the client but an error.
+func (l *link) noteReply(o *relay.Op, typ byte, body []byte) {
+	st := cmp.Or(o.Stmt, o.Binds)
+	l.work.commits.NoteReply(durable.Message{Splits: o.Splits, Controls: st != nil && onlyControls(st)}, typ, body)
 }
 
 func onlyControls(st *prepared.Statement) bool {
 	return st.Classified && len(st.Params()) == 0 &&
 		slices.Contains([]classify.Verb{classify.Begin, classify.Start, classify.Commit, classify.Rollback}, st.Summary.Only())
-}
-
-// noteResult takes the tag of a client's statement that has succeeded.
-func (d *durability) noteResult(o *relay.Op, tag []byte) {
-	switch string(tag) {
-	case "ALTER SYSTEM": // it runs alone and writes only a file. It is how a wait for a lost standby is ended
-		return
-	case "BEGIN", "START TRANSACTION":
-		return
-	case "ROLLBACK":
-		d.noteRollback()
-		return
-	case "PREPARE TRANSACTION", "COMMIT PREPARED", "ROLLBACK PREPARED":
-		d.open, d.detached = d.open|twoPhase, true
-		fallthrough
-	case "COMMIT":
-		d.noteCommit()
-		return
-	case "INSERT 0 0", "MERGE 0":
-		d.open |= storedNo
-	case "UPDATE 0", "DELETE 0":
-		if d.mergeable {
-			d.open |= foundNo
-		}
-	}
-	switch verb, _, _ := bytes.Cut(tag, []byte{' '}); string(verb) {
-	case "SAVEPOINT", "RELEASE", "SET", "RESET", "SHOW", "PREPARE", "DEALLOCATE", "DISCARD", "CLOSE", "LOCK",
-		"LISTEN", "UNLISTEN", "NOTIFY", "LOAD", "CHECKPOINT":
-		d.open |= touched
-	case "VACUUM", "ANALYZE":
-		if d.open |= touched; o.Splits {
-			d.split |= d.open
-		}
-	case "SELECT", "INSERT", "UPDATE", "DELETE", "MERGE", "EXPLAIN", "FETCH", "MOVE", "COPY":
-		d.open |= ran
-	case "DECLARE":
-		d.open |= ran | declared
-	default: // CALL, DO and DDL
-		if d.open |= ran; o.Splits {
-			d.split |= d.open
-		}
-	}
 }
 
 // noteError takes a client's message that has failed.
@@ -172,61 +100,37 @@ func (l *link) noteError(o *relay.Op) {
 		calls = o.Stmt != nil && !o.Stmt.Summary.Plannable
 	}
 	if o.Splits && calls && l.work.reach.Kinds.Has(plain.RunsCode) {
-		l.work.durable.split |= l.work.durable.shaken | touched // it may have failed behind a COMMIT
+		l.work.commits.NoteFailedCall()
 	}
-}
-
-func (d *durability) noteCommit() {
-	d.committed |= d.open | d.shaken | d.split
-	d.open, d.shaken, d.split = 0, 0, 0
-}
-
-func (d *durability) noteRollback() { d.open, d.shaken = 0, d.shaken|d.open }
-
-// noteReady takes the end of a request.
-func (d *durability) noteReady(tx byte) {
-	if d.committed, d.split = d.committed|d.split, 0; tx != wire.TxIdle {
-		return
-	}
-	d.shaken = 0 // a block with savepoints commits only by a COMMIT
-	d.noteCommit()
-}
-
-// inDoubt reports whether something has been committed that may not be durable, unless a check shows more.
-func (l *link) inDoubt() bool { return l.needsBarrier(false) }
-
-func (l *link) needsBarrier(checked bool) bool {
-	return l.work.durable.interrupted || l.work.durable.committed != 0 && (!l.proved(checked) || l.maySkip(l.work.durable.committed))
 }
 
 // secure returns once all that the replies so far have committed is durable. checked says that the check behind those
 // transactions has passed. The client's backend may be busy.
 func (s *session) secure(checked bool) error {
 	l := s.link
-	if l.needsBarrier(checked) {
+	if l.risk(checked).NeedsBarrier() {
 		if err := s.awaitBarrier(checked); err != nil {
-			l.work.durable.interrupted = true // so that the loss is uncertain
+			l.work.commits.Interrupted = true // so that the loss is uncertain
 			return l.Lose(err)
 		}
 	}
-	l.work.durable.committed, l.work.durable.interrupted = 0, false
+	l.work.commits.NoteSecured()
 	return nil
 }
 
 func (s *session) awaitBarrier(checked bool) error {
 	l := s.link
 	// The client's own cancel has come too late for what is committed. Anybody else's is meant to end the wait.
-	if l.work.durable.interrupted && (!s.signals.Cancelled() || l.Broken != nil) {
+	if l.work.commits.Interrupted && (!s.signals.Cancelled() || l.Broken != nil) {
 		return errUnreplicated
 	}
-	spared := func() bool {
-		return !l.work.durable.interrupted && l.work.durable.committed&twoPhase == 0 && !l.maySkipUnwritten(l.work.durable.committed) && (checked || l.work.durable.onlyRead || l.work.durable.committed == touched || s.stillCannotSkip())
+	risk, mayReset := l.risk(checked), l.work.reach.Kinds.Has(plain.Relaxes|plain.AnySetting)
+	doubt := barrier.Doubt{
+		Ticket: l.work.ticket, OnDisk: risk.OnDisk(),
+		Applies: risk.MayApply(s.signals.Cancelled()) || l.Conn.Applies(s.env.settings) || mayReset && l.Conn.Applies(s.env.given),
+		Spared:  func() bool { return risk.Spared(s.stillCannotSkip) },
+		Read:    func() bool { return risk.Read() && s.stillHolds() },
 	}
-	read := func() bool {
-		return !l.work.durable.interrupted && !l.maySkip(l.work.durable.committed) && l.seemsToRead() && s.stillHolds()
-	}
-	doubt := barrier.Doubt{Ticket: l.work.durable.ticket, Spared: spared, Read: read, OnDisk: l.onDisk(checked) && !l.work.durable.interrupted && !l.maySkip(l.work.durable.committed)}
-	doubt.Applies = s.mayApply(checked)
 	for {
 		ctx := s.signals.Context()
 		if s.ctx.Err() != nil || s.signals.Aborted.Load() || s.signals.Killed.Load() {
@@ -234,7 +138,7 @@ func (s *session) awaitBarrier(checked bool) error {
 		}
 		switch err := s.m.barrier.Secure(ctx, l.Conn, doubt); {
 		case err != nil && ctx.Err() != nil:
-		case wasCancelled(err) && !l.work.reach.Kinds.Has(stores) && !s.m.barrier.StandbyAway(l.Conn): // it was not meant for this read
+		case wasCancelled(err) && !l.work.reach.Kinds.Has(reach.Stores) && !s.m.barrier.StandbyAway(l.Conn): // it was not meant for this read
 		case errors.Is(err, barrier.ErrNoBackend) && s.txn.Idle() && l.Ops.Head() == nil && l.Ops.State() == pipeline.Synced:
 			return doubt.SecureBy(s.runBarrier)
 		default:
@@ -252,7 +156,7 @@ func wasCancelled(err error) bool {
 func (s *session) runBarrier(sql string) error {
 	l := s.link
 	l.Reads = "" // its own reads are counted too
-	if _, err := s.ask(sql); err != nil || !l.work.durable.interrupted {
+	if _, err := l.Ask(relay.Query{SQL: sql, Timed: true, Limit: relay.Forever}); err != nil || !l.work.commits.Interrupted {
 		return err
 	}
 	return errUnreplicated
@@ -262,13 +166,13 @@ func (s *session) runBarrier(sql string) error {
 // standby that is away, though it may only have read. Until then, its locks still tell.
 func (s *session) beforeCommit() error {
 	l := s.link
-	if !l.nothingCommits() || !s.m.barrier.StandbyAway(l.Conn) || !l.maySkip(ran) && !l.readsLazily(l.work.reach.Kinds) {
+	if !l.nothingCommits() || !s.m.barrier.StandbyAway(l.Conn) || !l.risk(false).LocksWouldTell() {
 		return nil
 	}
 	if err := s.catchUp(); err != nil || s.txn.Skipping() {
 		return err
 	}
-	l.work.durable.onlyRead = l.work.durable.split == 0 && l.work.durable.open&declared == 0 && s.m.barrier.OnlyReads(s.signals.Context(), l.Conn)
+	l.work.commits.NoteLocks(func() bool { return s.m.barrier.OnlyReads(s.signals.Context(), l.Conn) })
 	return s.hearBackend()
 }
 
@@ -284,5 +188,38 @@ func (s *session) waitsThoughItReads(query *prepared.Statement) bool {
 		return false
 	}
 	v := s.resolve(query, nil)
-	return (v.Kinds | s.lurkingSkips(v)).Has(hiddenSkips) || s.link.readsLazily(v.Kinds)
+	return (v.Kinds | s.lurkingSkips(v)).Has(reach.HiddenSkips) || durable.ReadsLazily(v.Kinds, s.link.Conn)
+}
+
+// maySkipUnlent reports whether an EXECUTE may skip a row by another statement than the session's, which may be nil.
+func (s *session) maySkipUnlent(text *prepared.Statement, execute *classify.Command, lent *prepared.Statement) bool {
+	for _, c := range slices.Backward(text.Summary.Commands) {
+		if c.Verb == classify.Prepare && c.Name == execute.Name && c.Index < execute.Index {
+			claim := plain.Query(text.SQL[c.Start:c.End], s.env.dialect)
+			return s.proveAhead(&claim, nil).Kinds.Has(plain.Skips | plain.SkipsAfterWrite | reach.HiddenSkips)
+		}
+	}
+	return lent == nil // a function may have prepared it
+}
+
+// expectsCheck reports whether a check is likely to pass behind the commit of a statement that has been accounted for.
+func (s *session) expectsCheck(st *prepared.Statement) bool {
+	l := s.link
+	return st != nil && st.Summary.Count == 1 && !st.Summary.Opens && s.mayCheck() && !l.work.reach.Kinds.Has(plain.Temporary|plain.Definitions) && l.check.IsSettled()
+}
+
+// stillCannotSkip is for statements that no check has confirmed. It judges them by the definitions that the server has now.
+func (s *session) stillCannotSkip() bool {
+	verdicts := s.link.work.reach.ToRefresh()
+	_, err := s.catalog.Refresh(s.aside(), plain.Now(), verdicts)
+	return err == nil && !s.link.work.reach.IsFull() && !slices.ContainsFunc(verdicts, func(v *plain.Verdict) bool { return durable.SkipsUnwritten(v.Kinds) })
+}
+
+// stillHolds is for such statements too. It reports whether the server has the definitions by which they were proved.
+func (s *session) stillHolds() bool {
+	if s.owns() || s.link.work.reach.FallsShort() {
+		return false
+	}
+	changed, err := s.catalog.Refresh(s.aside(), plain.Now(), slices.Clone(s.link.work.reach.Verdicts))
+	return !changed && err == nil && !s.catalog.IsForbidden()
 }

@@ -42,7 +42,7 @@ func (s *session) presume(n need, first *plain.Verdict) (want settings.Set, p pr
 		return want, nil
 	}
 	if first.Kinds.Has(plain.RunsCode) { // which may have been replaced
-		if _, err := s.refresh(s.aside(), s.leasedAt, []*plain.Verdict{first}); err != nil {
+		if _, err := s.catalog.Refresh(s.aside(), s.leasedAt, []*plain.Verdict{first}); err != nil {
 			return want, nil
 		}
 		first = s.resolve(n.first, n.params)

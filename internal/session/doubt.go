@@ -7,6 +7,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/status"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -23,7 +24,7 @@ type doubt struct {
 // doubtState closes a lost backend that may have had state after all, and returns the session's doom.
 func (s *session) doubtState() error {
 	l := s.link
-	d := doubt{l.Broken, l.work.reach.toRefresh(), s.doubtedSince()}
+	d := doubt{l.Broken, l.work.reach.ToRefresh(), s.doubtedSince()}
 	s.forgetDraws()
 	s.discard()
 	return d
@@ -38,7 +39,9 @@ func (s *session) settleDoubt() {
 	s.setState(status.Waiting)
 	now, err := s.proveAgain(d)
 	changed := !slices.EqualFunc(now, d.verdicts, (*plain.Verdict).HasStampsOf) // a function may then have had a third body meanwhile
-	lasts := func(v *plain.Verdict) bool { return kindsOf(v).Has(lasting) || changed && v.Kinds.Has(plain.RunsCode) }
+	lasts := func(v *plain.Verdict) bool {
+		return reach.KindsOf(v).Has(reach.Lasting) || changed && v.Kinds.Has(plain.RunsCode)
+	}
 	s.txn.Doom(nil)
 	if err != nil || slices.ContainsFunc(slices.Concat(d.verdicts, now), lasts) {
 		s.txn.Doom(s.loseState(d.error))
@@ -50,7 +53,7 @@ func (s *session) proveAgain(d doubt) (now []*plain.Verdict, err error) {
 	ctx, deadline := s.signals.Context(), time.Now().Add(s.m.pool.Patience(pool.Session))
 	for ; ; time.Sleep(pause) {
 		now = slices.Clone(d.verdicts)
-		_, err = s.refresh(s.asideFor(time.Until(deadline)), d.since, now)
+		_, err = s.catalog.Refresh(s.asideFor(time.Until(deadline)), d.since, now)
 		if err == nil || ctx.Err() != nil || s.m.draining() || time.Now().After(deadline) {
 			return now, err
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
@@ -27,14 +28,14 @@ func (s *session) noteLurking() {
 	}
 	if s.holds&(carry.Owns|carry.Temporary|carry.Unread) == 0 {
 		s.lurking = nothingLurks
-	} else if s.lurking == nothingLurks && slices.ContainsFunc(s.link.work.reach.verdicts, attaches) {
+	} else if s.lurking == nothingLurks && slices.ContainsFunc(s.link.work.reach.Verdicts, attaches) {
 		s.lurking = mayLurk
 	}
 }
 
 // seekLurking asks an idle backend, where the answer could spare a wait for the standby. It fails only if the backend is lost.
 func (s *session) seekLurking(n need) error {
-	if s.lurking != mayLurk || !barrier.MarksMatter(s.link.Conn) || n.first != nil && s.resolve(n.first, n.params).Kinds.Has(hiddenSkips) {
+	if s.lurking != mayLurk || !barrier.MarksMatter(s.link.Conn) || n.first != nil && s.resolve(n.first, n.params).Kinds.Has(reach.HiddenSkips) {
 		return nil
 	}
 	rows, err := s.ask("SET LOCAL statement_timeout = 0; SELECT pg_catalog.pg_my_temp_schema()")
@@ -52,7 +53,7 @@ func (s *session) seekLurking(n need) error {
 
 // lurkingSkips returns what a statement may do beyond its verdict.
 func (s *session) lurkingSkips(v *plain.Verdict) plain.Kinds {
-	if s.lurking != nothingLurks && restsOnDefinitions(v) {
+	if s.lurking != nothingLurks && reach.RestsOnDefinitions(v) {
 		return plain.SkipsWithin
 	}
 	return 0

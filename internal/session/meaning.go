@@ -11,6 +11,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 )
 
@@ -90,7 +91,7 @@ func (s *session) readTemporaries() error {
 // mayHide returns a name of a statement's, which is that of a permanent object and which a Query may give to a temporary one.
 func (s *session) mayHide(text, st *prepared.Statement) (string, error) {
 	v := s.resolve(text, nil)
-	if !kindsOf(v).Has(plain.Temporary) {
+	if !reach.KindsOf(v).Has(plain.Temporary) {
 		return "", nil
 	}
 	names := st.Beside.Lacks(s.statements.Temporaries.Lacks(classify.UnqualifiedNames(st.SQL, s.env.dialect)))

@@ -149,7 +149,7 @@ func (s *session) noteHorizon(ask catalog.Ask) {
 
 // askOutdated returns the row of prepared.OutdatedSQL, or nil.
 func (s *session) askOutdated(ask catalog.Ask, relations []uint32, horizon string, paths [][]string) []string {
-	if s.isForbidden() {
+	if s.catalog.IsForbidden() {
 		return nil
 	}
 	oids := "{" + strings.ReplaceAll(strings.Trim(fmt.Sprint(relations), "[]"), " ", ",") + "}"

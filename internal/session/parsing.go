@@ -10,6 +10,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
 
@@ -56,7 +57,7 @@ func (s *session) noteAdjusts(summary *classify.Summary, v *plain.Verdict) {
 }
 
 func adjusts(v *plain.Verdict) bool {
-	return kindsOf(v).Has(plain.AnySetting) || len(v.Defaults) > 0 ||
+	return reach.KindsOf(v).Has(plain.AnySetting) || len(v.Defaults) > 0 ||
 		slices.ContainsFunc(v.Settings, classify.AffectsParsing) || slices.ContainsFunc(v.Locals, classify.AffectsParsing)
 }
 

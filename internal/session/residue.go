@@ -12,6 +12,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
+	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/residue"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -22,7 +23,7 @@ import (
 func (s *session) useOf(v *plain.Verdict) residue.Use {
 	w := &s.link.work
 	u := residue.Use{
-		Client: &s.history, Statement: v, May: kindsOf(v), Adjusts: adjusts(v) || len(v.Schemas) > 0, Adjusted: w.adjusted || len(w.reach.Schemas) > 0,
+		Client: &s.history, Statement: v, May: reach.KindsOf(v), Adjusts: adjusts(v) || len(v.Schemas) > 0, Adjusted: w.adjusted || len(w.reach.Schemas) > 0,
 		Profile: residue.Profile{Planning: s.env.shaping, Parsing: s.env.parsing}, Settings: s.env.settings,
 		Now: plain.Now(), Admitted: max(w.admittedAt, s.leasedAt), LastDDL: s.catalog.LastChange(),
 	}
@@ -80,7 +81,7 @@ func (s *session) suits(ctx context.Context, held *pool.Lease, n need) bool {
 
 // areUnchanged takes what residue.Doubts returns. The backend is idle.
 func (s *session) areUnchanged(definitions []*plain.Verdict, since plain.Moment, mayReachNew bool) bool {
-	stale := func(v *plain.Verdict) bool { return v.Verified() == 0 || v == closedCatalog }
+	stale := func(v *plain.Verdict) bool { return v.Verified() == 0 || v == reach.ClosedCatalog }
 	if slices.ContainsFunc(definitions, stale) {
 		return false
 	}
@@ -89,10 +90,9 @@ func (s *session) areUnchanged(definitions []*plain.Verdict, since plain.Moment,
 		oldest = min(oldest, v.Verified())
 	}
 	if mayReachNew && !s.catalog.WasQuiet(oldest, s.leasedAt) {
-		s.lookAtNames()
-		since = max(since, s.link.counts.naming.quietSince)
+		since = max(since, s.link.check.QuietSince(s.catalog.Database))
 	}
-	changed, err := s.refresh(s.askCatalog, since, definitions)
+	changed, err := s.catalog.Refresh(s.askCatalog, since, definitions)
 	return !changed && err == nil && !slices.ContainsFunc(definitions, stale)
 }
 

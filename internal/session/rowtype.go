@@ -78,7 +78,7 @@ func (s *session) keepColumns(name []byte, st *prepared.Statement, now []wire.Fi
 	q := sqltext.ReadStarQuery(st.SQL, s.env.dialect)
 	ofNoTable := func(f wire.Field) bool { return f.Table == 0 }
 	if q == nil || !slices.ContainsFunc(now, ofNoTable) || st.Lookup != s.lookup() || strings.Contains(st.Lookup.Local, plain.Unknown) || s.history.Discarded > st.At ||
-		!s.env.asciiSafe || !s.lexesAlike(st) || s.isRewritten(st) || s.isForbidden() {
+		!s.env.asciiSafe || !s.lexesAlike(st) || s.isRewritten(st) || s.catalog.IsForbidden() {
 		return false
 	}
 	names := s.oldNames(st, q, now)

@@ -30,7 +30,7 @@ func (l *link) noteUnmarked() {
 }
 
 func (l *link) mayHaveNotified() bool {
-	return l.work.reach.Kinds.Has(plain.Notifies) || !l.holds(l.work.check == passed)
+	return l.work.reach.Kinds.Has(plain.Notifies) || !l.risk(l.check.Passed()).Holds()
 }
 
 // errUnheard says that a listener needs another backend.

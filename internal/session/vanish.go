@@ -14,23 +14,23 @@ import (
 func (s *session) noteVanishing(st *prepared.Statement, v *plain.Verdict) {
 	const defines, defineRunAndChange = plain.Temporary | plain.Definitions, 3
 	r := &s.link.work.reach
-	latent := r.Kinds.Has(plain.Latent) && !r.redefined
-	if !r.Kinds.Has(defines) || r.vanishes && !latent {
+	latent := r.Kinds.Has(plain.Latent) && !r.Redefined
+	if !r.Kinds.Has(defines) || r.Vanishes && !latent {
 		return
 	}
-	r.vanishes = r.vanishes || st.Summary.Plannable && v.Kinds.Has(plain.Temporary|plain.Releases)
+	r.Vanishes = r.Vanishes || st.Summary.Plannable && v.Kinds.Has(plain.Temporary|plain.Releases)
 	callsDDL := latent && st.Summary.Runs && v.Kinds.Has(plain.DefinesWithin)
-	r.redefined = r.redefined || callsDDL && st.Summary.Count == 1
+	r.Redefined = r.Redefined || callsDDL && st.Summary.Count == 1
 	lexer, first := sqltext.NewLexer(st.SQL, s.env.dialect), true
 	for token := lexer.Next(); token.Kind != sqltext.EOF; first, token = lexer.Is(token, ";"), lexer.Next() {
 		is := func(words ...string) bool {
 			return slices.ContainsFunc(words, func(word string) bool { return lexer.Is(token, word) })
 		}
-		if first && latent && (r.sinceLatent > 0 || is("create", "alter")) {
-			r.sinceLatent++
+		if first && latent && (r.SinceLatent > 0 || is("create", "alter")) {
+			r.SinceLatent++
 		}
-		r.vanishes = r.vanishes || first && is("do", "rollback", "abort") || is("drop", "temp", "temporary", "pg_temp")
-		r.redefined = r.redefined || r.sinceLatent >= defineRunAndChange && v.Kinds.Has(defines) && is("alter", "replace", "drop") ||
-			r.sinceLatent > 0 && callsDDL && first && is("select", "call", "do")
+		r.Vanishes = r.Vanishes || first && is("do", "rollback", "abort") || is("drop", "temp", "temporary", "pg_temp")
+		r.Redefined = r.Redefined || r.SinceLatent >= defineRunAndChange && v.Kinds.Has(defines) && is("alter", "replace", "drop") ||
+			r.SinceLatent > 0 && callsDDL && first && is("select", "call", "do")
 	}
 }

@@ -28,7 +28,7 @@ func (s *session) stream(length int) error {
 	if err := s.sendReplies(); err != nil {
 		return err
 	}
-	s.link.work.durable.completed = false
+	s.link.work.completed = false
 	return s.streamNext(length)
 }
 

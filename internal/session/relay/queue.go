@@ -125,3 +125,19 @@ func (l *Line) Query(sql []byte, o Op) {
 	l.Unnamed, o.Kind = nil, wire.MsgQuery
 	l.Push(o)
 }
+
+// LastExecute returns the client's Execute, if the queued messages end with one and the client's Sync.
+func (l *Line) LastExecute() *Op {
+	ops := l.Ops.Pending()
+	n := len(ops)
+	if n < 2 || ops[n-1].Kind != wire.MsgSync || ops[n-1].Hidden || ops[n-2].Kind != wire.MsgExecute || ops[n-2].Hidden {
+		return nil
+	}
+	return &ops[n-2]
+}
+
+// TakeBackSync removes that Sync.
+func (l *Line) TakeBackSync() {
+	l.Send = l.Send[:len(l.Send)-wire.HeaderLen]
+	l.Ops.Pop()
+}
