@@ -20,9 +20,9 @@ func (s *session) copyIn(o *relay.Op) error {
 		return err
 	}
 	l := s.link
-	p := &pump{in: &s.in, conn: l.Conn, rearm: s.disarm, flushes: o.Kind == wire.MsgExecute}
+	p := &pump{in: &s.in.Reader, conn: l.Conn, rearm: s.in.Disarm, flushes: o.Kind == wire.MsgExecute}
 	done := make(chan error, 1)
-	s.grown = true
+	s.in.Grown = true
 	go func() {
 		err := contain.ErrPanic
 		_ = s.m.contained.Run(func() { err = p.run() })
@@ -41,7 +41,7 @@ func (s *session) copyIn(o *relay.Op) error {
 	if pumpErr := <-done; pumpErr != nil {
 		l.Broken = pumpErr
 		s.noteCutShort(o)
-		return s.readError(pumpErr)
+		return s.in.Explain(pumpErr)
 	}
 	if err == nil && p.flushes && p.synced && !p.finished && l.failedBeforeData(p.started) {
 		l.work.flight.Copy = flight.CopySynced

@@ -33,7 +33,7 @@ func (s *session) doubtState() error {
 // settleDoubt comes ahead of a request. It asks the server again, and waits for that as the request would.
 func (s *session) settleDoubt() {
 	d, doubted := errors.AsType[doubt](s.txn.Doomed())
-	if !doubted || s.nextIs(wire.MsgTerminate) {
+	if !doubted || s.in.NextIs(wire.MsgTerminate) {
 		return
 	}
 	s.setState(status.Waiting)

@@ -39,7 +39,7 @@ func (s *session) endForDrain() error {
 
 func (s *session) farewell() *farewell.Client {
 	return &farewell.Client{
-		Client: s.client, Socket: s.socket, In: &s.in, Pace: &s.pace, Tidier: s.tidy(),
+		Client: s.client, Socket: s.socket, In: &s.in.Reader, Pace: &s.pace, Tidier: s.tidy(),
 		StallTimeout: s.m.cfg.ClientStallTimeout, LeaveBy: &s.m.leaveBy, Signals: &s.signals,
 	}
 }
@@ -104,7 +104,7 @@ func (s *session) endRequest(e *wire.Error, inBlock bool) error {
 // doom notes that the session's state is lost, so that its next request gets cause and ends it.
 func (s *session) doom(cause error) {
 	s.txn.Doom(cause)
-	s.habit = outOfHabit
+	s.habit.Break()
 }
 
 // tellDoom answers the first request after the session's state was lost. Sent unasked, the error would reach the client

@@ -7,7 +7,7 @@ import (
 // target guesses from its start which table a large request writes. That only decides whom it waits behind for memory.
 func (s *session) target() string {
 	const head = 4 << 10
-	sql := s.ahead().LastSQL(func(name []byte) []byte {
+	sql := s.in.Ahead().LastSQL(func(name []byte) []byte {
 		if st := s.statements.Get(name); st != nil {
 			return st.SQL
 		}
