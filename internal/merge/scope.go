@@ -71,7 +71,7 @@ var flushSettings = []settings.Param{
 func newScopes(login backend.Login, values settings.Set, dialect sqltext.Dialect, limits Limits) scopes {
 	// No merged statement resets a setting, so clients with different startup parameters can share a flush's backend.
 	var given settings.Set
-	login.Startup, given = login.Startup.Split(backend.Movable)
+	login.Startup, given = login.Startup.Split(settings.Movable)
 	values = given.Overlay(values)
 
 	var s scopes

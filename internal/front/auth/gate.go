@@ -255,7 +255,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 	if err != nil {
 		return nil, nil, err
 	}
-	if !to.console && backend.WholeStartup(s.params).SlowsConnectionCheck() {
+	if !to.console && settings.WholeStartup(s.params).SlowsConnectionCheck() {
 		return nil, nil, settings.RefuseConnectionCheck().WithSeverity("FATAL")
 	}
 	login := backend.Login{Database: to.database, User: s.user, Defaults: found.defaults}
@@ -271,7 +271,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		}
 		client.okAt = len(a.pending)
 		a.queue(&pgproto3.AuthenticationOk{})
-		login.Startup, _ = backend.ReadStartup(s.params)
+		login.Startup, _ = settings.ReadStartup(s.params)
 		if least, _ := login.Startup.Settings().Get("client_min_messages"); !strings.EqualFold(least, "error") {
 			a.pending = append(a.pending, found.warnings...)
 		}

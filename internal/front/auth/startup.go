@@ -179,7 +179,7 @@ func parseParams(text string) (map[string]string, error) {
 		params[name], text = value, rest
 	}
 	if repeated != nil {
-		params["options"] = backend.WithOptions(params["options"], repeated)
+		params["options"] = settings.WithOptions(params["options"], repeated)
 	}
 	return params, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -15,7 +16,7 @@ import (
 
 // Defaults says which of those a row's client takes from the server's configuration.
 type Defaults struct {
-	Followed backend.Followed
+	Followed settings.Followed
 	Loaded   int64 // the client has been told of all reloads up to this value of backend.LoadedSQL
 }
 

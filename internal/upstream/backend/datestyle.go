@@ -16,26 +16,20 @@ var (
 )
 
 // PartialDateStyle returns the startup parameters that decide a login's DateStyle, if they may leave a part of it to the server.
-func (d *Dialer) PartialDateStyle(login Login) (deciding Startup, partial bool) {
+func (d *Dialer) PartialDateStyle(login Login) (deciding settings.Startup, partial bool) {
 	params := startupParams(d.target.Load(), login, settings.Set{}, 0)
-	if !dateOptions.MatchString(params[paramOptions]) {
-		delete(params, paramOptions)
+	if !dateOptions.MatchString(params[settings.Options]) {
+		delete(params, settings.Options)
 	}
 	maps.DeleteFunc(params, func(name, _ string) bool {
-		return name != paramOptions && settings.FoldName(name) != settings.DateStyle
+		return name != settings.Options && settings.FoldName(name) != settings.DateStyle
 	})
 	if len(params) == 0 && login.Defaults != nil {
 		if value, set := login.Defaults.set.Get(settings.DateStyle); set {
 			params[settings.DateStyle] = value
 		}
 	}
-	deciding = startupOf(params)
+	deciding = settings.WholeStartup(params)
 	value, _ := deciding.Settings().Get(settings.DateStyle)
 	return deciding, len(params) > 0 && !wholeDateStyle.MatchString(value)
-}
-
-// WithDateStyle returns s with value in place of any DateStyle that it gives.
-func (s Startup) WithDateStyle(value string) Startup {
-	rest, _ := s.Split(func(name, _ string) bool { return name == settings.DateStyle })
-	return rest.With(settings.Set{}.With(settings.DateStyle, value))
 }

@@ -211,3 +211,9 @@ func (d *Defaults) Restoring(current *Defaults) (params settings.Set) {
 func keepsVital(name, value, now string) bool {
 	return name == "session_replication_role" && strings.EqualFold(value, cmp.Or(now, "origin")) || name == "lo_compat_privileges" && isOn(value) == isOn(now)
 }
+
+// Role returns the OID of the role that c has logged in as.
+func (c *Conn) Role() string { return c.Defaults.role }
+
+// Database returns the OID of the database that c has logged in to.
+func (c *Conn) Database() string { return c.Defaults.database }

@@ -14,7 +14,7 @@ type Dialer struct {
 	target   atomic.Pointer[target]
 	primary  atomic.Pointer[string]
 	admitted atomic.Bool            // Admit has been called
-	away     atomic.Bool            // see vacate.go
+	away     atomic.Bool            // see refuge.go
 	refuge   atomic.Pointer[string] // the last that was used
 	commits  commitNews
 

@@ -51,8 +51,8 @@ func IsDurable(level string) bool { return level == durableLevel(level) }
 // unless its role or database has it. So the server's is taken from an Own backend, and a wrong guess costs a second login.
 func (d *Dialer) dialDurably(login Login, kind Kind, params settings.Set, dial func(settings.Set) (*Conn, error)) (*Conn, error) {
 	others := startupParams(d.target.Load(), login, params, 0)
-	_, given := startupOf(others).Settings().Get(settingLevel)
-	if kind == Own || given || strings.Contains(settings.FoldName(others[paramOptions]), "synchronous") {
+	_, given := settings.WholeStartup(others).Settings().Get(settingLevel)
+	if kind == Own || given || strings.Contains(settings.FoldName(others[settings.Options]), "synchronous") {
 		c, err := dial(params)
 		if err != nil {
 			return nil, err

@@ -31,7 +31,7 @@ func startupParams(t *target, login Login, further settings.Set, silence time.Du
 		delete(params, settings.FoldName(name))
 		params[name] = value
 	}
-	params = login.Startup.over(params)
+	params = login.Startup.Over(params)
 	params["user"], params["database"] = login.User, login.Database
 	return params
 }

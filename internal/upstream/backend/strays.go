@@ -17,7 +17,7 @@ THEN (SELECT pg_catalog.string_agg(name, ' ') FROM pg_catalog.pg_show_all_settin
 pg_catalog.set_config('role', NULL, true)`
 
 // noteStrays takes the row of startedWithSQL.
-func (d *Defaults) noteStrays(row []string, startup Startup) {
+func (d *Defaults) noteStrays(row []string, startup settings.Startup) {
 	names := strings.Fields(row[0])
 	if _, given := startup.Settings().Get(settings.Role); row[1] != "none" && !given && !startup.HasSwitches() {
 		names = append(names, settings.Role)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/conninfo"
 )
 
@@ -17,7 +18,7 @@ type Login struct {
 	User       string
 	Secret     Secret
 	Defaults   *Defaults // those with which a client logged in; nil means the present ones
-	Startup    Startup
+	Startup    settings.Startup
 	KeepsState bool // what a login trigger leaves stays on the backend
 }
 

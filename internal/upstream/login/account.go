@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 )
@@ -61,7 +62,7 @@ func (all *Accounts) Open(login backend.Login, kind backend.Kind) *Account {
 	key := ledger.Key{Database: login.Database, User: login.User, Own: kind == backend.Own}
 	a := AccountOf(all.ledger.Group(key))
 	if a == nil {
-		a = &Account{all: all, above: Groups{}, byDefaults: map[*backend.Defaults]int{}, byStartup: map[backend.Startup]int{}}
+		a = &Account{all: all, above: Groups{}, byDefaults: map[*backend.Defaults]int{}, byStartup: map[settings.Startup]int{}}
 		a.group = ledger.NewGroup(key, a)
 		all.effects.Step(ledger.Enrol{Group: a.group})
 	}
@@ -106,7 +107,7 @@ type Account struct {
 
 	members    list.List // of *Member
 	byDefaults map[*backend.Defaults]int
-	byStartup  map[backend.Startup]int
+	byStartup  map[settings.Startup]int
 	leaving    int // members that have been evicted
 	heldSince  time.Time
 
@@ -128,7 +129,7 @@ type Member struct {
 	Told     *Told
 
 	client  Client
-	startup backend.Startup
+	startup settings.Startup
 	place   *list.Element
 	evict   func()
 	evicted bool
@@ -212,7 +213,7 @@ const leaveWithin = time.Second
 // ledger.Clients explains these.
 
 func (a *Account) Count() int                             { return a.members.Len() }
-func (a *Account) With(startup backend.Startup) int       { return a.byStartup[startup] }
+func (a *Account) With(startup settings.Startup) int      { return a.byStartup[startup] }
 func (a *Account) Startups() int                          { return len(a.byStartup) }
 func (a *Account) Defaults() *backend.Defaults            { return a.defaults }
 func (a *Account) ConnectionLimits() (role, database int) { return a.rights.Limits() }

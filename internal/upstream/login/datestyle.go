@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/recent"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -28,6 +29,6 @@ func NewDateStyles(reloads *Reloads, read func(backend.Login) (string, error)) *
 }
 
 // Get returns the DateStyle that a login with these parameters gets since the latest known reload.
-func (d *DateStyles) Get(ctx context.Context, login backend.Login, deciding backend.Startup) (string, error) {
+func (d *DateStyles) Get(ctx context.Context, login backend.Login, deciding settings.Startup) (string, error) {
 	return d.cache.Get(ctx, dateStyleKey{backend.Login{Database: login.Database, User: login.User, Startup: deciding}, d.reloads.count.Load()})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 	"github.com/pgcarpool/pgcarpool/test/harness"
@@ -29,7 +30,7 @@ func TestLookupBorrowsTheFlushBackendWithoutItsRole(t *testing.T) {
 
 func TestProfileBorrowsASessionsBackendWithoutItsSettings(t *testing.T) {
 	p, login, _ := start(t, 12)
-	login.Startup, _ = backend.ReadStartup(map[string]string{"TimeZone": "Asia/Tokyo"})
+	login.Startup, _ = settings.ReadStartup(map[string]string{"TimeZone": "Asia/Tokyo"})
 	stamp, err := p.Stamp(t.Context(), login.Database, login.User)
 	harness.Must(t, err)
 	admission, err := p.Verify(t.Context(), login, stamp)

@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // CompleteStartup returns a new client's startup parameters with what the server would now add to them, so that all of
 // its backends start alike. An error is ctx's or a *wire.Error.
-func (p *Pool) CompleteStartup(ctx context.Context, login backend.Login) (backend.Startup, error) {
+func (p *Pool) CompleteStartup(ctx context.Context, login backend.Login) (settings.Startup, error) {
 	deciding, partial := p.upstream.PartialDateStyle(login)
 	if !partial {
 		return login.Startup, nil

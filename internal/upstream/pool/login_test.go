@@ -6,7 +6,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
@@ -22,10 +22,10 @@ func TestLookUpOvertakesThoseWithRareOptions(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var askers sync.WaitGroup
-	served := make(chan backend.Startup, rare+1)
-	ask := func(options string) backend.Startup {
+	served := make(chan settings.Startup, rare+1)
+	ask := func(options string) settings.Startup {
 		login := login
-		login.Startup, _ = backend.ReadStartup(map[string]string{"options": options})
+		login.Startup, _ = settings.ReadStartup(map[string]string{"options": options})
 		t.Cleanup(p.Join(login, new(pool.Told), func() {}))
 		askers.Go(func() {
 			if lease, err := p.Acquire(ctx, pool.Request{Class: pool.Lookup, Login: login}); err == nil {

@@ -404,7 +404,7 @@ func TestProfileGoesStaleWhenTheServerReloads(t *testing.T) {
 		harness.Eventually(t, "the first check", func() bool { return p.Ready() == nil })
 		before, err := p.Profile(t.Context(), login, none)
 		harness.Must(t, err)
-		flush := acquire(t, p, pool.Flush, login, backend.AsReported(none, before.Params))
+		flush := acquire(t, p, pool.Flush, login, settings.AsReported(none, before.Params))
 		if before.Stale() {
 			t.Fatal("a new profile is stale")
 		}

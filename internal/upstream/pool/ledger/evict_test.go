@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -20,7 +21,7 @@ func newSidecar() (c scene, session *Slot, unserved *queue) {
 	c.idles(c.group(Key{Own: true}).queue(use{class: Lookup, kind: backend.Own}), start)
 	c.idles(c.queue("shop", "web", Flush), start)
 	session = c.idles(c.queue("shop", "web", Session), start.Add(time.Millisecond))
-	zone, _ := backend.ReadStartup(map[string]string{"TimeZone": "Asia/Tokyo"})
+	zone, _ := settings.ReadStartup(map[string]string{"TimeZone": "Asia/Tokyo"})
 	return c, session, session.group.queue(use{class: Session, kind: backend.General, startup: zone})
 }
 

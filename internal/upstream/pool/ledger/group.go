@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
@@ -29,7 +30,7 @@ func (c Scope) Has(s *Slot) bool { return c.Covers(s.group.key) }
 type Clients interface {
 	Count() int
 	// With returns how many have logged in with some parameters, and Startups how many sets of those there are.
-	With(backend.Startup) int
+	With(settings.Startup) int
 	Startups() int
 	// Have reports whether any has logged in under some defaults.
 	Have(*backend.Defaults) bool

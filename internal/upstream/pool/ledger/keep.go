@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -81,7 +82,7 @@ func (l *Ledger) OutlastsPause(s *Slot) bool {
 // wanted reports whether any client has the defaults and the parameters that s's backend started with. One without
 // parameters serves the flushes and look-ups of all.
 func (s *Slot) wanted() bool {
-	return (s.startup == backend.Startup{} || s.group.clients.With(s.startup) > 0) && s.group.clients.Have(s.defaults)
+	return (s.startup == settings.Startup{} || s.group.clients.With(s.startup) > 0) && s.group.clients.Have(s.defaults)
 }
 
 // guards reports whether closing s would cost clients with an older secret their sessions.
@@ -92,7 +93,7 @@ func (s *Slot) guards() bool {
 // witnesses reports whether s is kept for such clients. No statement runs on it, so none can have it closed.
 func (s *Slot) witnesses() bool {
 	fit := func(s *Slot) bool {
-		return s.kind == backend.Internal && s.state == Idle && s.startup == backend.Startup{}
+		return s.kind == backend.Internal && s.state == Idle && s.startup == settings.Startup{}
 	}
 	return fit(s) && !s.group.Has(func(other *Slot) bool { return fit(other) && other.opened.Before(s.opened) }) && s.group.clients.AtRisk()
 }

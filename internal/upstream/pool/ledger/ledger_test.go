@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/gate"
@@ -20,7 +21,7 @@ type clients struct {
 }
 
 func (c *clients) Count() int                           { return c.count }
-func (c *clients) With(backend.Startup) int             { return c.count }
+func (c *clients) With(settings.Startup) int            { return c.count }
 func (c *clients) Startups() int                        { return c.startups }
 func (c *clients) Have(*backend.Defaults) bool          { return c.count > 0 }
 func (*clients) Defaults() *backend.Defaults            { return nil }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/gate"
@@ -205,7 +206,7 @@ func (w *world) ask() {
 	case Session:
 		r.Pinned, r.Fresh = w.faults && w.chance(8), w.chance(20)
 		r.Purpose = pick(w, []Purpose{Ordinary, Ordinary, Ordinary, Prepare, PrepareAtOnce, FinishPrepared})
-		r.Startup, _ = backend.ReadStartup(pick(w, []map[string]string{nil, nil, {"TimeZone": "UTC"}}))
+		r.Startup, _ = settings.ReadStartup(pick(w, []map[string]string{nil, nil, {"TimeZone": "UTC"}}))
 		r.Prefer = w.random.Uint32N(w.pids + 1)
 	case Replay, Waiter:
 		r.Table = Table(w.random.IntN(3))

@@ -31,7 +31,7 @@ type Request struct {
 	Stamps   bool // it reads a login's stamp; see IsHearer
 	Lenders  Lenders
 	Defaults *backend.Defaults // nil: the login's present ones
-	Startup  backend.Startup
+	Startup  settings.Startup
 
 	Want   settings.Set
 	Prefer uint32 // the process ID of a backend, or 0
@@ -90,7 +90,7 @@ type use struct {
 	purpose  Purpose
 	table    Table
 	defaults *backend.Defaults
-	startup  backend.Startup
+	startup  settings.Startup
 }
 
 // queue holds the requests of one login and use, oldest first.
@@ -116,7 +116,7 @@ func (g *Group) queue(u use) *queue {
 // isRare reports whether q has options that no other client shares. Each such set takes a login for its look-up, and
 // after a reload of the server thousands may want one at once.
 func (q *queue) isRare() bool {
-	return q.startup != backend.Startup{} && q.group.clients.With(q.startup) < 2
+	return q.startup != settings.Startup{} && q.group.clients.With(q.startup) < 2
 }
 
 func (q *queue) head() *Request { return q.requests.first }

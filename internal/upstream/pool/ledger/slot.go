@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -55,7 +56,7 @@ type Slot struct {
 	kind     backend.Kind
 	conn     *backend.Conn     // nil until it is opened
 	defaults *backend.Defaults // that the backend started with; nil until it is first ready
-	startup  backend.Startup
+	startup  settings.Startup
 	dialled  time.Time // when its login began
 	opened   time.Time // and ended
 	cold     bool      // its first lease has not ended

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -49,7 +50,7 @@ func (c scene) amongMany(slow bool) time.Duration {
 }
 
 func (g *Group) inZone(name string) *queue {
-	zone, _ := backend.ReadStartup(map[string]string{"TimeZone": name})
+	zone, _ := settings.ReadStartup(map[string]string{"TimeZone": name})
 	return g.queue(use{class: Session, kind: backend.General, startup: zone})
 }
 

@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+import (
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
 
 // mayConvert reports whether s could serve r by taking another kind, with no new login.
 func (r *Request) mayConvert(s *Slot) bool {
@@ -89,5 +92,5 @@ func (s *Slot) standsIn() bool {
 			others++
 		}
 	}
-	return s.group.clients.HasSecret() && !s.group.Limited() && s.startup == backend.Startup{} && others < 2
+	return s.group.clients.HasSecret() && !s.group.Limited() && s.startup == settings.Startup{} && others < 2
 }

@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+import (
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
 
 // Each role and each set of startup options has queues of its own, so thousands may wait. Planning for all at each
 // dispatch would hold the pool's lock for good.
@@ -23,7 +26,7 @@ type window struct {
 // offer takes in those of some waiting queues for which there is room.
 func (w *window) offer(waiting ...*queue) {
 	for _, q := range waiting {
-		room := w.ofClass[q.class] < windowOfClass && (q.group.heeded[q.class] < windowOfLogin || q.startup == backend.Startup{})
+		room := w.ofClass[q.class] < windowOfClass && (q.group.heeded[q.class] < windowOfLogin || q.startup == settings.Startup{})
 		first := q.group.heeded[q.class] == 0 && w.logins[q.class] < windowOfClass
 		if room || first || q.leases > 0 || q.kind == backend.Own {
 			w.add(q)

@@ -1,12 +1,10 @@
-package backend
+package settings
 
 import (
 	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
-
-	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 )
 
 // Startup is a client's startup parameters, as it spelt them. It is immutable, and == is exact and cheap.
@@ -14,45 +12,44 @@ import (
 // Its statements run on backends that have logged in with them, since only then does every form of RESET return to
 // them. See journal/startup-options.md.
 type Startup struct {
-	params settings.Set // their names are not folded
+	params Set // their names are not folded
 }
 
-const paramOptions = "options"
+// Options is the startup parameter that holds switches for the server.
+const Options = "options"
 
 // ReadStartup takes a client's parameters, other than user and database. named has its ApplicationName, if it gave one.
-func ReadStartup(params map[string]string) (s Startup, named settings.Set) {
-	return startupOf(params).Split(func(name, _ string) bool { return name == settings.ApplicationName })
+func ReadStartup(params map[string]string) (s Startup, named Set) {
+	return WholeStartup(params).Split(func(name, _ string) bool { return name == ApplicationName })
 }
-
-// WholeStartup is ReadStartup for a backend that serves one client alone, and so can have its ApplicationName too.
-func WholeStartup(params map[string]string) Startup { return startupOf(params) }
 
 // With returns s with further parameters.
-func (s Startup) With(more settings.Set) Startup {
+func (s Startup) With(more Set) Startup {
 	params := maps.Collect(s.params.All())
 	maps.Insert(params, more.All())
-	return startupOf(params)
+	return WholeStartup(params)
 }
 
-func startupOf(params map[string]string) Startup {
+// WholeStartup is ReadStartup with the ApplicationName left in, as for a backend that serves one client alone.
+func WholeStartup(params map[string]string) Startup {
 	var pairs strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(params)) {
-		if name != paramOptions || params[name] != "" {
+		if name != Options || params[name] != "" {
 			pairs.WriteString(name + "\x00" + params[name] + "\x00")
 		}
 	}
-	return Startup{settings.FromPairs(pairs.String())}
+	return Startup{FromPairs(pairs.String())}
 }
 
 // Settings returns the settings that s makes by name.
-func (s Startup) Settings() (all settings.Set) {
+func (s Startup) Settings() (all Set) {
 	params := maps.Collect(s.params.All())
-	options, _ := readOptions(params[paramOptions])
+	options, _ := readOptions(params[Options])
 	for _, o := range options {
 		all = all.With(o.Name, o.Value)
 	}
 	for name, value := range s.params.All() {
-		if name != paramOptions {
+		if name != Options {
 			all = all.With(name, value)
 		}
 	}
@@ -61,18 +58,18 @@ func (s Startup) Settings() (all settings.Set) {
 
 // HasSwitches reports whether its options have others than -c, so that Settings lacks theirs.
 func (s Startup) HasSwitches() bool {
-	_, whole := readOptions(maps.Collect(s.params.All())[paramOptions])
+	_, whole := readOptions(maps.Collect(s.params.All())[Options])
 	return !whole
 }
 
 // Split takes the chosen settings out of s. Options with other switches than -c stay whole, for the server to read.
-func (s Startup) Split(chosen func(name, value string) bool) (rest Startup, taken settings.Set) {
+func (s Startup) Split(chosen func(name, value string) bool) (rest Startup, taken Set) {
 	for name, value := range s.Settings().All() {
 		if chosen(name, value) {
 			taken = taken.With(name, value)
 		}
 	}
-	if taken == (settings.Set{}) {
+	if taken == (Set{}) {
 		return s, taken
 	}
 	isTaken := func(name string) bool {
@@ -80,35 +77,35 @@ func (s Startup) Split(chosen func(name, value string) bool) (rest Startup, take
 		return ok
 	}
 	params := maps.Collect(s.params.All())
-	maps.DeleteFunc(params, func(name, _ string) bool { return name != paramOptions && isTaken(name) })
-	if options, whole := readOptions(params[paramOptions]); whole {
-		params[paramOptions] = WithOptions("", slices.DeleteFunc(options, func(o settings.Param) bool { return isTaken(o.Name) }))
+	maps.DeleteFunc(params, func(name, _ string) bool { return name != Options && isTaken(name) })
+	if options, whole := readOptions(params[Options]); whole {
+		params[Options] = WithOptions("", slices.DeleteFunc(options, func(o Param) bool { return isTaken(o.Name) }))
 	}
-	return startupOf(params), taken
+	return WholeStartup(params), taken
 }
 
 // Movable reports whether a setting has the same effect from set_config as from a startup message, RESET aside.
 // It is meant for Split.
 func Movable(name, value string) bool {
 	switch name {
-	case settings.ApplicationName:
+	case ApplicationName:
 		return true
-	case "seed", settings.SessionAuthorization, "transaction_isolation", "transaction_read_only", "transaction_deferrable", // ignored at login
+	case "seed", SessionAuthorization, "transaction_isolation", "transaction_read_only", "transaction_deferrable", // ignored at login
 		"log_connections", "log_disconnections", "local_preload_libraries", "session_preload_libraries": // taken only then
 		return false
 	}
 	return !strings.ContainsFunc(value, func(r rune) bool { return r >= utf8.RuneSelf }) // or set_config converts its encoding
 }
 
-// over returns the parameters of a login that has s on top of others.
-func (s Startup) over(others map[string]string) map[string]string {
+// Over returns the parameters of a login that has s on top of others.
+func (s Startup) Over(others map[string]string) map[string]string {
 	own := s.Settings()
 	maps.DeleteFunc(others, func(name, _ string) bool {
 		_, given := own.Get(name)
-		return given && name != paramOptions
+		return given && name != Options
 	})
 	for name, value := range s.params.All() {
-		if name == paramOptions {
+		if name == Options {
 			value = others[name] + " " + value
 		}
 		others[name] = value
@@ -117,7 +114,7 @@ func (s Startup) over(others map[string]string) map[string]string {
 }
 
 // readOptions returns the settings that the parameter "options" makes, and whether it has nothing else.
-func readOptions(options string) (values []settings.Param, whole bool) {
+func readOptions(options string) (values []Param, whole bool) {
 	for args := splitOptions(options); len(args) > 0; args = args[1:] {
 		arg := args[0]
 		switch {
@@ -133,13 +130,13 @@ func readOptions(options string) (values []settings.Param, whole bool) {
 		if !ok {
 			return nil, false
 		}
-		values = append(values, settings.Param{Name: strings.ReplaceAll(name, "-", "_"), Value: value})
+		values = append(values, Param{Name: strings.ReplaceAll(name, "-", "_"), Value: value})
 	}
 	return values, true
 }
 
 // WithOptions returns the parameter "options" with further settings at its end.
-func WithOptions(options string, further []settings.Param) string {
+func WithOptions(options string, further []Param) string {
 	args := splitOptions(options)
 	if n := len(args); n > 0 && args[n-1] == "--" {
 		args = args[:n-1]
@@ -178,11 +175,17 @@ func splitOptions(options string) []string {
 	return args
 }
 
-// SlowsConnectionCheck reports whether s may give settings.ConnectionCheck a value that the node refuses.
+// SlowsConnectionCheck reports whether s may give ConnectionCheck a value that the node refuses.
 func (s Startup) SlowsConnectionCheck() bool {
-	if value, given := s.Settings().Get(settings.ConnectionCheck); given && !settings.ChecksOftenEnough(value) {
+	if value, given := s.Settings().Get(ConnectionCheck); given && !ChecksOftenEnough(value) {
 		return true
 	}
-	options := strings.ReplaceAll(settings.FoldName(maps.Collect(s.params.All())[paramOptions]), "-", "_")
-	return s.HasSwitches() && strings.Contains(strings.ReplaceAll(options, `\`, ""), settings.ConnectionCheck)
+	options := strings.ReplaceAll(FoldName(maps.Collect(s.params.All())[Options]), "-", "_")
+	return s.HasSwitches() && strings.Contains(strings.ReplaceAll(options, `\`, ""), ConnectionCheck)
+}
+
+// WithDateStyle returns s with value in place of any DateStyle that it gives.
+func (s Startup) WithDateStyle(value string) Startup {
+	rest, _ := s.Split(func(name, _ string) bool { return name == DateStyle })
+	return rest.With(Set{}.With(DateStyle, value))
 }
