@@ -46,7 +46,9 @@ func (w *walk) callC(f *function, t *trigger) {
 	w.loads.add(f.Library, f.OID)
 	if f.Extension == "postgis" && projecting.MatchString(f.Source) {
 		w.Kinds |= KeepsTypes
-		w.find(catalog.Key{Form: catalog.Projections})
+		if rows := w.find(catalog.Key{Form: catalog.Projections}); rows != nil && rows.late {
+			w.Kinds |= KeepsRows
+		}
 	}
 	for _, exception := range libraryExceptions {
 		if exception.symbol.MatchString(f.Source) {

@@ -1,6 +1,6 @@
 # A projection stayed old if its table had another owner
 
-**Partly open.** Case: `wrong-projection-stays-old-if-its-table-has-another-owner`. Found by the model whose [fix](rules-for-kept-code-closed-backends.md) left it.
+Case: `wrong-projection-stays-old-if-its-table-has-another-owner`. Found by the model whose [fix](rules-for-kept-code-closed-backends.md) left it.
 
 **How it showed.** New clients got the old projection for as long as the backend lived.
 
@@ -10,7 +10,6 @@
 
 **Cost.** A change that is rolled back, or a reset of the statistics, also closes the backends that have used a projection.
 
-**Open.** A session reports its counts when it ends, or up to ten seconds after it goes idle: `wrong-projection-is-old-for-seconds-if-its-table-has-another-owner`.
-Only a new backend for each new client would be exact, which is the bug `hang-two-roles-see-two-versions-of-the-projections`.
+**Later.** A session reports its counts up to ten seconds late, so such a backend now [serves no newer client](../settings-at-a-login.md#projections-that-the-node-cannot-read).
 
 **Test.** The case.

@@ -1,6 +1,7 @@
 package residue
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,7 @@ type Code struct {
 	declared    map[string]users // the names of variables' types
 	made        map[string]bool  // the names of the temporary objects that it has had
 	rights      rights
+	firstRows   plain.Moment // when it first ran a statement with plain.KeepsRows
 }
 
 // users is the one client for which a backend has done something, or else nobody or several.
@@ -83,6 +85,8 @@ func (c *Code) objection(r *Request) Reason {
 		return CompileSettings
 	case c.styled != nobody && c.profile != r.Profile, c.styled.others(r.Client) && r.Adjusts:
 		return OtherSettings
+	case c.firstRows != 0 && c.firstRows < r.oldestRows():
+		return OldRows
 	case (r.Begun || r.Opens || v.Unread || SwitchesRole(&v.State)) && c.rights.objection(&r.Use, c.rights.functions) != None:
 		return Right
 	}
@@ -93,6 +97,14 @@ func (c *Code) objection(r *Request) Reason {
 		}
 	}
 	return c.objectionTo(&r.Use)
+}
+
+// oldestRows returns the moment before which a connection of the client's own would have read no projection.
+func (r *Request) oldestRows() plain.Moment {
+	if r.Statement.Kinds.Has(plain.KeepsRows) {
+		return cmp.Or(r.Client.firstRows, r.Now)
+	}
+	return max(r.Client.firstRows, r.Client.LoggedIn)
 }
 
 // hasCompiledAhead reports whether the backend may have compiled a function of the statement's that its client has yet to call.
@@ -186,6 +198,9 @@ func (c *Code) note(u *Use) {
 	}
 	if v.Kinds.Has(plain.KeepsStyle) {
 		c.profile, c.styled = u.Profile, c.styled.with(u.Client)
+	}
+	if v.Kinds.Has(plain.KeepsRows) {
+		c.firstRows, u.Client.firstRows = cmp.Or(c.firstRows, u.Now), cmp.Or(u.Client.firstRows, u.Now)
 	}
 	for _, name := range v.Declares {
 		put(&c.declared, name, c.declared[name].with(u.Client))

@@ -34,6 +34,7 @@ type Client struct {
 
 	functions map[plain.FunctionName]bool // that it may have run since
 	latestNew plain.Moment                // when it first ran the last of those
+	firstRows plain.Moment                // when it first ran a statement with plain.KeepsRows
 	libraries libraries                   // that its statements may have loaded
 }
 
@@ -82,6 +83,7 @@ const (
 	HiddenType      Reason = "hidden_type"      // a temporary object has the name of a type that it has looked up
 	Right           Reason = "right"            // it has tested, for another role, a right that this one lacks
 	UnknownRight    Reason = "unknown_right"    // the same, for a role of which that is not known
+	OldRows         Reason = "old_rows"         // it has read projections before the client would have, and no version shows whether they still hold
 	Full            Reason = "full"             // it keeps more than can be followed
 )
 

@@ -1,7 +1,7 @@
-"""`spatial_ref_sys` has another owner than PostGIS, and a session that stays open corrects a row. For ten seconds a new client gets the old projection.
+"""`spatial_ref_sys` has another owner than PostGIS, and a session that stays open corrects a row. A new client must get the new projection at once,
+and so must one that has not projected before.
 
-So it does if the table has row security, or not all roles may read it. Control: it keeps its owner.
-Shows by chance.
+Control: it keeps its owner.
 """
 
 from rig import CONTROL, Skip, main, same
@@ -15,8 +15,12 @@ def case(site):
     server.sql("INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (990000, '+proj=merc +datum=WGS84')")
     node = site.proxy(server)
     node.sql(project, project, ";")
+    early = node.wire()
+    node.sql(project)
     corrector = server.wire()
     corrector.must("UPDATE spatial_ref_sys SET proj4text = proj4text || ' +x_0=1000' WHERE srid = 990000")
+    if not CONTROL:
+        same(server.sql(project), early.must(project), "an earlier client's first projection")
     same(server.sql(project), node.sql(project))
 
 

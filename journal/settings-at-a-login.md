@@ -1,0 +1,62 @@
+# What a backend takes in at its start
+
+A backend fixes some things when it logs in, or when it first needs them. A client that is moved between backends then meets those of other moments.
+Five cases stored wrong values or answered wrongly in silence. Three are closed, one of them leaving a narrower case, and two stay.
+
+## Half a `DateStyle`
+
+JDBC logs in with `DateStyle=ISO`. The server adds the order from its configuration and keeps the result through reloads. After a reload from MDY to DMY,
+a new client got a backend from before it, and stored 2 January for 1 February. A role's default of `ISO`, and the switch `-e`, do the same.
+
+| Option | Verdict |
+|---|---|
+| Complete the value in the node, from the server's configuration | An imitation of the server's parser, and the node's own backend may not see that configuration |
+| Read it with the profile, and close the backend if it is from before a reload | Tried first, and right. But no other backend has the half value, so each expiry of the profile, seconds apart, costs a login |
+| Read it on a new backend once for each reload, and log in with the whole value | **Chosen.** One more login for each role, value and reload |
+
+`TestPartialDateStyleIsCompletedAtTheLogin` compares nine spellings with direct connections, through two reloads and a default.
+
+## A default that hides the configuration
+
+A client from before `ALTER ROLE .. SET TimeZone` still follows the server's zone. A later backend can be rid of the default only by a startup parameter, which outranks a reload too.
+The case had the reload last. Reading the code showed the other order: the value to give back was read at the last trial login, which may be from before a reload.
+
+| Option | Verdict |
+|---|---|
+| End all such clients at any reload | A default is often added and a reload is often for `pg_hba.conf`, so this would end clients in plain use |
+| Follow: give new backends the new value, and close the old ones | Judged on paper. A pinned client could not follow, so the ending is needed as well |
+| Compare the value with the configuration, and end the client only if it differs or cannot be read | **Chosen.** One query for each setting and reload, and only for such clients |
+
+The check stands behind each lease and ahead of a pinned client's request, so it covers flushes too, and 57P01 comes before anything runs.
+
+## Projections that the node cannot read
+
+PostGIS keeps each projection until its backend closes. If `spatial_ref_sys` has another owner, the node must not query it, since planning could run that owner's code.
+Its version was the server's count of changed rows, which lags by up to ten seconds.
+
+| Option | Verdict |
+|---|---|
+| Pin each client that projects | Exact. But scripts that give all tables of `public` to one role are common, and every `geography` query would then need a pin |
+| Read it by `COPY`, which plans nothing | Not built: it sends the whole table for each new client, and does not help under row security |
+| A backend that has projected serves no client that logs in or first projects later | **Chosen.** 160 reads of 40 clients cost 44 backends, where direct clients cost 40 |
+
+**Open:** `wrong-first-projection-within-a-transaction-is-old-for-seconds`, found while we fixed this, and with any owner. A direct backend reads each row at its own first use of that
+SRID, and the node cannot see which SRIDs a statement meets. To be exact it would have to scan the table ahead of every statement that may project, and refuse within a transaction.
+The old value is the one that a direct client gets for good if it has used the row once before.
+
+## Two that leave no trace
+
+We played each in two worlds on one server, on 15, 16, 17 and 18, and then compared all that the backend can list: every row of `pg_settings` (355 to 398), `pg_db_role_setting`,
+the domain's rows with their versions, and the size of `pg_depend`.
+
+| Case | First world | Second world | What can be listed | `app.tenant` |
+|---|---|---|---|---|
+| `loss-setting-made-by-a-definition-that-comes-and-goes` | A domain's check that calls `set_config` is added and dropped during a transaction | The same, with a harmless check | Equal | `acme`, and NULL |
+| `wrong-default-that-comes-and-goes-stays-in-a-backend` | A role's first default is set before a login and removed after it | Both come before the login | Equal | `passing`, and NULL |
+
+Only the name finds such a setting, and the name is in a dead row. So a proxy must treat both worlds alike. In the first case, all that it can know is that the backend has read
+the catalog, as each does in its first transaction: to pin for that is to share no backend. In the second, it would have to distrust each login that overlaps any commit.
+
+One trace is left in the second case. While another session holds an older snapshot, a scan counts the dead index entry (1, against 0 with no such snapshot).
+To rely on it, the node would keep a second connection in a transaction around every login. We did not build that: the fault needs two commands within one login's few milliseconds.
+`own-backend` is exact in both cases. [Earlier attempts](what-the-server-does-not-show.md) have more.
