@@ -18,7 +18,11 @@ def stop(node):
 def case(site):
     primary = site.postgres()
     standby = primary.backup(standby=True).start()
-    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{standby.port}/postgres?sslmode=disable", "--upstream-fenced", env={"XDG_STATE_HOME": f"{site.dir}/state"})
+    node = site.proxy(
+        f"postgres://postgres@{HOST}:{primary.port},{HOST}:{standby.port}/postgres?sslmode=disable",
+        "--upstream-fenced",
+        env={"XDG_STATE_HOME": f"{site.dir}/state"},
+    )
     standby.promote()
     node.use(primary)
     stop(site.proxy(standby, env={"XDG_STATE_HOME": f"{site.dir}/{'other' if CONTROL else 'state'}"}))

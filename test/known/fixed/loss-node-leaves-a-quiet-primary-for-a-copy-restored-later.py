@@ -18,7 +18,9 @@ def case(site):
     copy = primary.backup()
     copy.configure(restore_command="false")
     open(f"{copy.data}/recovery.signal", "w").close()
-    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{copy.port}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"}, use=primary)
+    node = site.proxy(
+        f"postgres://postgres@{HOST}:{primary.port},{HOST}:{copy.port}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"}, use=primary
+    )
     time.sleep(2.5)
     if CONTROL:
         node.sql("INSERT INTO t VALUES (1)")

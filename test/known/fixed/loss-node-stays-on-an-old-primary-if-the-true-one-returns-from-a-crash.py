@@ -22,7 +22,9 @@ def case(site):
     new.sql(*["INSERT INTO t VALUES (1)"] * 100, "CHECKPOINT")
     new.stop("fast" if CONTROL else "immediate")  # the power fails
     old.start()  # and when it returns, the old primary is up first
-    node = site.proxy(f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"}, wait=False)
+    node = site.proxy(
+        f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"}, wait=False
+    )
     time.sleep(2)
     new.start()
     assert until(lambda: "both take writes" in node.get("/readyz")[1] or node.taken(), 60)

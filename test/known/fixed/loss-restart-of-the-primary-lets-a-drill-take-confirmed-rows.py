@@ -19,7 +19,9 @@ def case(site):
     open(f"{standby.data}/standby.signal", "w").close()  # it cannot reach the primary
     link = site.relay(standby)
     link.inspect = lambda *_: False
-    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{link.port}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"}, use=primary)
+    node = site.proxy(
+        f"postgres://postgres@{HOST}:{primary.port},{HOST}:{link.port}/postgres?sslmode=disable", env={"XDG_STATE_HOME": f"{site.dir}/state"}, use=primary
+    )
     node.sql(*["INSERT INTO t VALUES (2)"] * 10, "SELECT pg_sleep(1)")
     if not CONTROL:
         primary.stop()

@@ -33,7 +33,7 @@ def dropped(server, endpoint, receiver, device):
     assert sum(reply.ok for reply in replies) + len(refused) == ROWS, replies
     for client in clients:
         client.close()
-    stored = {int(value) for value, in server.sql(f"SELECT value FROM reading WHERE device = {device}")}
+    stored = {int(value) for (value,) in server.sql(f"SELECT value FROM reading WHERE device = {device}")}
     expect(not stored.intersection(refused), "a refused reading is stored")
     return ROWS - len(stored) - len(refused)
 

@@ -23,7 +23,9 @@ def case(site):
     client.must("SELECT do_chore()")
     if not until(lambda: node.console("SHOW PINS"), 3):
         return "the function pins nobody"
-    said = subprocess.run([PGCARPOOL, "check", "--upstream", server.url()], env={"PATH": os.defpath}, capture_output=True, text=True, timeout=60).stdout
+    said = subprocess.run(
+        [PGCARPOOL, "check", "--upstream", server.url()], env={"PATH": os.defpath}, capture_output=True, text=True, check=False, timeout=60
+    ).stdout
     assert said, "check printed nothing"
     verdict = [line for line in said.splitlines() if "sharing" in line]
     expect("do_chore" in said or "citext" in said, f"its caller is pinned, but check says {verdict}")

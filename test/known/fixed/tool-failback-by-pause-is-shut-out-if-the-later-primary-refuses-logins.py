@@ -35,7 +35,9 @@ def case(site):
     first.start()
     node.wait = False
     node.start()
-    expect(until(lambda: works(node, f'USE "{HOST}:{first.port}"', database="pgcarpool"), 60, 0.2), f"the console admits nobody; /readyz: {node.get('/readyz')}")
+    expect(
+        until(lambda: works(node, f'USE "{HOST}:{first.port}"', database="pgcarpool"), 60, 0.2), f"the console admits nobody; /readyz: {node.get('/readyz')}"
+    )
 
 
 main(case)

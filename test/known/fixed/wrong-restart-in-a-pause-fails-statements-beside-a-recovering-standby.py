@@ -13,7 +13,9 @@ def case(site):
     standby.program("pg_basebackup", "-h", HOST, "-p", primary.port, "-U", "postgres", "-N", "-c", "fast", "-X", "none", "-D", standby.data)
     standby.configure()
     open(f"{standby.data}/standby.signal", "w").close()
-    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{standby.port}/postgres?sslmode=disable", "--upstream-fenced", "--connect-timeout", "1m")
+    node = site.proxy(
+        f"postgres://postgres@{HOST}:{primary.port},{HOST}:{standby.port}/postgres?sslmode=disable", "--upstream-fenced", "--connect-timeout", "1m"
+    )
     standby.program("pg_ctl", "start", "-W", "-D", standby.data, "-l", f"{standby.home}/log")
     client, console = node.wire(), node.wire(database="pgcarpool")
     client.must("INSERT INTO t VALUES (1)")

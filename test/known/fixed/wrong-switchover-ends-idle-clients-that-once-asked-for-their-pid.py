@@ -16,7 +16,9 @@ def case(site):
     standby = primary.backup(standby=True).start()
     primary.sql("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
     until(lambda: primary.sql("SELECT FROM pg_stat_replication WHERE sync_state = 'sync'"))
-    node = site.proxy(f"postgres://postgres@{HOST}:{primary.port},{HOST}:{standby.port}/postgres?sslmode=disable", "--max-backends", 24, "--plain-functions", "pg_backend_pid")
+    node = site.proxy(
+        f"postgres://postgres@{HOST}:{primary.port},{HOST}:{standby.port}/postgres?sslmode=disable", "--max-backends", 24, "--plain-functions", "pg_backend_pid"
+    )
     client, other = node.wire(), node.wire()
     client.must("TABLE t" if CONTROL else "SELECT pg_backend_pid()")
     other.must("TABLE t")
