@@ -5,7 +5,8 @@ import "github.com/pgcarpool/pgcarpool/internal/pg/wire"
 // Refusal returns the error for a statement that has met an Objection, or nil for None.
 func (why Reason) Refusal() *wire.Error {
 	const compiled = " that this backend has compiled for another client"
-	code, text, hint := "0A000", "", ""
+	var text, hint string
+	code := "0A000"
 	switch why {
 	case None:
 		return nil

@@ -87,7 +87,7 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 			f.passed = w.Row(token, a.Due).InTransaction || (a.Code != unknownOutcome && f.route == unsent && mayParse(w, &c, n))
 			f.late = a.Code == record.Code{} && f.route == unsent && followsError(w, &c, n)
 			if i := lastIndex(events, func(e event) bool { return e.explains(f) }); i >= 0 {
-				if reach := events[i].kind.reach; reach == drainsNode || events[i].dismisses(f) && !f.passed || (f.late && reach != killsNode) || (f.rejected() && reach == killsNode) {
+				if events[i].storesNothing(f) {
 					a.Outcome, a.Code = record.Failed, cmp.Or(a.Code, noConnection)
 				}
 				tallies[i].count(f)
@@ -155,4 +155,10 @@ func describe(token record.Token, f failure, events []event) (class, example str
 		example += fmt.Sprintf("; the fault was on node %d from %v to %v", e.node, e.from, e.to)
 	}
 	return class, example
+}
+
+// storesNothing reports whether a failure that e explains must have left no row.
+func (e event) storesNothing(f failure) bool {
+	reach := e.kind.reach
+	return reach == drainsNode || e.dismisses(f) && !f.passed || (f.late && reach != killsNode) || (f.rejected() && reach == killsNode)
 }
