@@ -54,13 +54,13 @@ func (in *Inbox) NextIs(typ byte) bool { return in.Ahead().Starts(typ) }
 
 func (in *Inbox) arm() {
 	in.armedAt = plain.Now()
-	in.socket.SetReadDeadline(time.Now().Add(Pause))
+	_ = in.socket.SetReadDeadline(time.Now().Add(Pause))
 }
 
 // SetDeadline replaces any deadline of a pause. Zero stands for none.
 func (in *Inbox) SetDeadline(t time.Time) {
 	in.armedAt = 0
-	in.socket.SetReadDeadline(t)
+	_ = in.socket.SetReadDeadline(t)
 }
 
 // Disarm lets reads wait for ever.
@@ -132,7 +132,7 @@ func (in *Inbox) moreAt(offset int, executed bool) (bool, error) {
 		return err == nil, in.Explain(err)
 	}
 	in.arm()
-	for began := time.Now(); ; in.socket.SetReadDeadline(began.Add(Pause)) {
+	for began := time.Now(); ; _ = in.socket.SetReadDeadline(began.Add(Pause)) {
 		_, _, err := in.PeekAt(offset)
 		if !errors.Is(err, os.ErrDeadlineExceeded) || len(in.Buffered()) > offset {
 			return true, nil // a failure repeats at the next read
