@@ -8,6 +8,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/farewell"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/request"
+	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 	"github.com/pgcarpool/pgcarpool/internal/session/status"
 )
 
@@ -120,7 +121,7 @@ func (s *session) tellDoom() error {
 		return s.endRefused(refused.cause)
 	}
 	s.txn.SetInPipeline(!request.IsSimple(typ))
-	e := asServerError(s.txn.Doomed()).WithSeverity("ERROR")
+	e := sqlerr.From(s.txn.Doomed()).WithSeverity("ERROR")
 	e.Detail = "This statement has not run. The session's backend was lost after the one before it, perhaps with some of its state."
 	if s.txn.Idle() && s.opensBlock(typ, body) {
 		return e

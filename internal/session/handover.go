@@ -9,6 +9,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/notify"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
+	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 )
 
 // A leased backend listens on its session's channels, beside the hub. So whatever a statement does with them, in a
@@ -77,7 +78,7 @@ func (s *session) settleChannels() error {
 	}
 	*ch = carry.Channels{}
 	if err != nil { // the client may have missed notifications
-		return asServerError(err).WithSeverity("FATAL")
+		return sqlerr.From(err).WithSeverity("FATAL")
 	}
 	return nil
 }
@@ -132,7 +133,7 @@ func (s *session) handOver(channels []string, kept map[string]bool) error {
 		return e
 	}
 	if err := s.listener.ListenForMark(s.ctx, mark); err != nil {
-		return waitError(s.ctx, err)
+		return sqlerr.OfWait(s.ctx, err)
 	}
 	defer s.listener.Unlisten(mark)
 	err := s.sendMark(mark, markPatience)
@@ -182,7 +183,7 @@ func (s *session) receiveNotification(body []byte) (err error) {
 	if ch.Receive(body); ch.Lent == nil && len(ch.Received) > maxWhole {
 		var earlier []byte
 		earlier, s.out = carry.Sift(s.out)
-		s.link.work.flight.noticed = 0
+		s.link.work.flight.Noticed = 0
 		_, err = s.Write(append(earlier, s.takeReceived()...))
 	}
 	return err

@@ -24,7 +24,7 @@ func (s *session) listen(ctx context.Context, channels []string) *wire.Error {
 		s.listener = s.m.hub.Subscriber(s.client.Login, s.param("server_encoding"), s.wake)
 	}
 	if err := s.listener.Listen(ctx, channels...); err != nil {
-		return waitError(ctx, err)
+		return sqlerr.OfWait(ctx, err)
 	}
 	return nil
 }
@@ -75,7 +75,7 @@ func (s *session) catchUpNotifications() (refusal *wire.Error, err error) {
 		err = s.deliverNotifications(ctx)
 	}
 	if err != nil && errors.Is(err, ctx.Err()) {
-		return waitError(ctx, err), nil
+		return sqlerr.OfWait(ctx, err), nil
 	}
 	return nil, err
 }

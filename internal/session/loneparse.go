@@ -5,6 +5,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
+	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
@@ -37,5 +38,5 @@ func (s *session) parseMayWait(st *prepared.Statement) bool {
 	l.Parse(nil, st.SQL, st.Params(), own)
 	l.Sync(own)
 	_, err := s.takeAnswer()
-	return err != nil && (!isRefusal(err) || asServerError(err).Class() != "42" && asServerError(err).Class() != "22" || wire.HasCode(err, codeDenied))
+	return err != nil && (!sqlerr.IsRefusal(err) || sqlerr.From(err).Class() != "42" && sqlerr.From(err).Class() != "22" || wire.HasCode(err, codeDenied))
 }

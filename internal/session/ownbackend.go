@@ -5,6 +5,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
@@ -26,19 +27,19 @@ func (s *session) takeOwnBackend() error {
 	err := s.attachNew(true)
 	if errors.As(err, new(pool.PinRefusal)) {
 		s.m.metrics.OwnBackends.Refused.Inc()
-		e := asServerError(err).WithSeverity("FATAL")
+		e := sqlerr.From(err).WithSeverity("FATAL")
 		e.Detail = "Each client of this role needs one, since own-backend names it."
 		e.Hint = "Connect again when another has left, or raise max-backends, and any max-role-backends or max-database-backends."
 		return e
 	} else if err != nil {
-		return asServerError(err)
+		return sqlerr.From(err)
 	}
 	s.m.metrics.OwnBackends.Given.Inc()
 	s.holds, s.toldPID = carry.OwnBackend, s.link.Conn.PID
 	s.env.named = settings.Set{} // the server itself resets it to that
 	s.link.withdraw()
 	if err := s.readDefaults(); err != nil {
-		return asServerError(err)
+		return sqlerr.From(err)
 	}
 	return s.save()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/residue"
+	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
@@ -172,7 +173,7 @@ func (s *session) loadLibraries() {
 		}
 		if _, err := s.askShielded("SELECT fmgr_c_validator($1::regproc::oid)", function); err == nil {
 			s.link.residue.NoteLoaded(library, oid)
-		} else if isRefusal(err) {
+		} else if sqlerr.IsRefusal(err) {
 			s.history.ForgetLibrary(library)
 		}
 	}

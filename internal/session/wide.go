@@ -46,7 +46,7 @@ func (s *session) receiveLongReport(o *relay.Op) error {
 		found, body, next, _ := wire.Cut(rest)
 		if found == typ && bytes.Equal(body, start) {
 			at := len(s.out) - len(rest)
-			s.out, l.work.flight.noticed = append(s.out[:at], next...), 0
+			s.out, l.work.flight.Noticed = append(s.out[:at], next...), 0
 			if err := s.sendFirst(at); err != nil {
 				return err
 			}

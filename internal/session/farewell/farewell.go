@@ -54,10 +54,7 @@ func (c *Client) Close(out []byte, cause error, unasked bool) {
 		if prompt && unasked {
 			c.letRead()
 		}
-		if goodbye.Severity != "FATAL" {
-			goodbye = goodbye.WithSeverity("FATAL")
-		}
-		out = goodbye.Append(out)
+		out = sqlerr.As(goodbye, "FATAL").Append(out)
 	}
 	if c.part(out, cause, prompt) != nil {
 		return

@@ -25,6 +25,7 @@ type Request struct {
 	Aborted  bool // the server has ended the backend before it came to the request's end
 	Exited   bool // it has done so for the request's own error, under exit_on_error
 	Named    int  // statements that the client has asked to prepare under a name, since it last asked to run one
+	Noticed  int  // where the last notice ends in the unsent replies, so that no search for the last reply need go further back
 }
 
 // InBlock reports whether a transaction block is open after the queued messages, if none of them fails.

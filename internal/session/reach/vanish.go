@@ -1,27 +1,26 @@
-package session
+package reach
 
 import (
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
-	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 )
 
 // No other backend sees what a transaction defines until it commits, so no proof sees what it has undone by then.
 
-// noteVanishing takes a statement that has been accounted for.
-func (s *session) noteVanishing(st *prepared.Statement, v *plain.Verdict) {
+// NoteVanishing takes a statement that has been included.
+func (r *Set) NoteVanishing(sql []byte, text *classify.Summary, v *plain.Verdict, dialect sqltext.Dialect) {
 	const defines, defineRunAndChange = plain.Temporary | plain.Definitions, 3
-	r := &s.link.work.reach
 	latent := r.Kinds.Has(plain.Latent) && !r.Redefined
 	if !r.Kinds.Has(defines) || r.Vanishes && !latent {
 		return
 	}
-	r.Vanishes = r.Vanishes || st.Summary.Plannable && v.Kinds.Has(plain.Temporary|plain.Releases)
-	callsDDL := latent && st.Summary.Runs && v.Kinds.Has(plain.DefinesWithin)
-	r.Redefined = r.Redefined || callsDDL && st.Summary.Count == 1
-	lexer, first := sqltext.NewLexer(st.SQL, s.env.dialect), true
+	r.Vanishes = r.Vanishes || text.Plannable && v.Kinds.Has(plain.Temporary|plain.Releases)
+	callsDDL := latent && text.Runs && v.Kinds.Has(plain.DefinesWithin)
+	r.Redefined = r.Redefined || callsDDL && text.Count == 1
+	lexer, first := sqltext.NewLexer(sql, dialect), true
 	for token := lexer.Next(); token.Kind != sqltext.EOF; first, token = lexer.Is(token, ";"), lexer.Next() {
 		is := func(words ...string) bool {
 			return slices.ContainsFunc(words, func(word string) bool { return lexer.Is(token, word) })
