@@ -1,0 +1,67 @@
+# The time that CI takes
+
+**Problem.** `.ci/run` took 25 minutes on 32 cores, and should take at most 13. A review found that it mostly waited. That was half true: it also needs about 350 minutes of CPU.
+
+All figures are from a machine that other work kept at a load average of 40 to 250. So CPU times are high, and wall times are upper bounds.
+
+## Where the CPU goes
+
+One whole run, which got about 13 of the 32 cores, and took 1,572 s. Everything was installed, and Go's cache was partly warm.
+
+| Step | CPU seconds |
+|---|---|
+| `test-long` | 10,325 |
+| `test-versions` | 3,211 |
+| `test` | 1,884 |
+| `test-known` | 1,564, without its servers, which `pg_ctl` detaches |
+| `test-drivers` | 1,481 |
+| `test-race` | 1,269 |
+| `lint`, `test-packaging` and the build | 258 |
+
+That is 20,000 s, or 10.4 minutes of 32 cores, before the scripts' servers and a new machine's installs. In samples of `test/merging` and `test/sessions`, 70 to 82% was PostgreSQL's, spread thinly:
+each test has a new database and new backends, whose caches are cold. A session script costs 1.4 s, of which its twins take 0.14, its node 0.09, and its crowd's start 0.55.
+
+## What was kept
+
+| Change | By itself |
+|---|---|
+| A node's first start has `orphan-wait` at 0 | 1.5 s less waiting for each node that is paused. The review timed 55 of `TestCases` at 13 s in place of 37. Restarts and ended processes keep the wait |
+| A script's first server is a copied cluster | The review timed 60 scripts at 44 s of CPU in place of 74. A second server needs an identifier of its own, so it still runs `initdb` |
+| The campaigns have a package | They were 304 s of the 388 s for which `test/faults` ran one test at a time. Now the two chains run side by side |
+| Scratch folders are in memory | 40 pairs of twins took 5.5 s of CPU in place of 7.0, and 40 scripts 56 in place of 64. A sample of merging gained nothing |
+| `GOMAXPROCS=8` | At 4, 160 scripts took 222 s in place of 238, which is near the noise. 8 was not timed |
+| Metrics are fetched uncompressed | Compression was over 2% of a profile of merging |
+| One binary for most suites; `test-long` links only its 13 packages; lint and installs run beside the rest; the longest start first | Not timed singly |
+| The scripts get the harness's raised limits | No time. A build that reported each limit as it was reached, and a search for timeouts and stops, chose the 78 cases that keep the defaults |
+
+## One bound for all suites
+
+Tests differ too much for one number: a session script keeps two cores busy, and many tests of access sleep for half a minute.
+
+- **48 slots that lapse after 15 s: failed.** The lapse was meant for sleepers, and for parents that wait for subtests. But on an overloaded machine every test outlasts it, so more are admitted, and all get slower.
+  The load average reached 450, and the run was stopped after seven minutes.
+- **25 slots, and further tests only while 15% of the CPU is idle: kept.** Overload then admits nothing, and sleepers cost nothing. Two lock files in a row make processes take turns, since a process that frees one lock can take it again before a waiter wakes.
+  Where other work leaves no core idle, sleepers do fill the slots. The run above was raised to 44 after two minutes for that reason.
+
+## What was not kept
+
+| Tried | Result | Why not |
+|---|---|---|
+| [A crowd that rests between rounds](paced-crowd.patch) | 160 scripts took 217 and 235 s in place of 267 and 260 | A third fewer rounds beside each script is less strict |
+| `STRATEGY FILE_COPY` for new databases | 224 s in place of 238 on scripts; 33.6 in place of 33.7 on merging | Within the noise |
+| Never dropping a database; `max_connections` 300; `shared_buffers` 32 MB | 229, 228 and 250 s in place of 238 | The same. We had guessed that each drop's signal to all backends was dear |
+| `GOGC=400` | 33.2 s in place of 33.7 | The same |
+| Huge pages for the servers' heaps: `glibc.malloc.hugetlb=1`, with high thresholds for trimming and `mmap` | 31.8 s in place of 33.7, and half the page faults | Tried on one sample only. It is the next thing to take |
+
+Two scripts take 720 s of CPU together, since they hunt a race for a fixed time: `wrong-now-of-a-copied-row-is-later-than-its-commit` and `wrong-listen-in-a-transaction-reorders-notifications-on-19`.
+
+## A chance failure that was a bug
+
+`TestLiteralIsReadAnewOnceItsPlanHasEnded` failed 4 of 96 runs, twelve at a time on two cores. Each use of a statement forgot which `ANALYZE` it had seen, and then judged one by its age, which a slow answer makes too small.
+The statement now keeps that. It then failed none of 96.
+
+## The table of states and faults
+
+`TestStatesByFaults` plays 10 holdings by 14 states under 13 pairs of a fault and its timing: 1,820 cells for about 80 s of CPU on each server.
+On 66b5a6c3 it shows a chained client that loses its savepoint to a restart in a pause, and one that goes on after its backend was terminated. Once, so did an idle client that knew its process ID.
+The oracle lets one wart pass: a client that outlasts a crash may be relayed the dead backend's warning.
