@@ -287,6 +287,7 @@ func TestNewTriggerLeavesACommitDurable(t *testing.T) {
 		for i, change := range []struct{ trigger, write, messages string }{
 			{relax, "INSERT INTO %s DEFAULT VALUES", "Q COMMIT AND CHAIN"},
 			{relax, "INSERT INTO %s DEFAULT VALUES", "Q COMMIT; BEGIN"},
+			{relax, "INSERT INTO %s DEFAULT VALUES", "Q COMMIT; BEGIN; SELECT 2"},
 			{relax, "INSERT INTO %s DEFAULT VALUES", "P - COMMIT | B | E | H"},
 			{relax, "INSERT INTO %s DEFAULT VALUES", "P - COMMIT | B | E | P - BEGIN | B | E | S"},
 			{skip, "DELETE FROM %s", "Q COMMIT"},

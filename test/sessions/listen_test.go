@@ -153,7 +153,7 @@ func TestListenerIsToldWhenItsOwnBackendSendsTooMany(t *testing.T) {
 	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
 		c := s.proxied.Dial(t)
 		c.MustQuery(t, "LISTEN first")
-		c.MustQuery(t, "BEGIN; LISTEN news; COMMIT; BEGIN")
+		c.MustQuery(t, "BEGIN; LISTEN news; COMMIT; BEGIN; SELECT 2") // an empty block would not keep its backend
 		s.behind.Exec(t, "SELECT count(pg_notify('news', lpad(n::text, 7900))) FROM generate_series(1, 4500) n")
 		c.MustQuery(t, "COMMIT")
 		if replies := (harness.Transcript{c.Next(), c.Next()}); replies.Code() != "53200" || !replies.Broken() {

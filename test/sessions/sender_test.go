@@ -31,6 +31,7 @@ func knowOwnNotifications(t *testing.T, args ...string) {
 			{"LISTEN other; NOTIFY news, '%s'", "UNLISTEN other"},
 			{"SELECT pg_advisory_lock_shared(1)", "NOTIFY news, '%s'", "SELECT pg_advisory_unlock_all()"},
 			{"NOTIFY news, '%s'; COMMIT; BEGIN", "ROLLBACK"},
+			{"NOTIFY news, '%s'; COMMIT; BEGIN; SELECT 2", "ROLLBACK"},
 		}
 		var clients []*harness.Client
 		var payloads []string
