@@ -82,7 +82,7 @@ func (s *session) suits(ctx context.Context, held *pool.Lease, n need) bool {
 
 // areUnchanged takes what residue.Doubts returns. The backend is idle.
 func (s *session) areUnchanged(definitions []*plain.Verdict, since plain.Moment, mayReachNew bool) bool {
-	stale := func(v *plain.Verdict) bool { return v.Verified() == 0 || v == reach.ClosedCatalog }
+	stale := func(v *plain.Verdict) bool { return v.Verified() == 0 || reach.IsClosed(v) }
 	if slices.ContainsFunc(definitions, stale) {
 		return false
 	}

@@ -107,6 +107,16 @@ func TestProcessIDThatIsDefinedLaterPinsToo(t *testing.T) {
 	})
 }
 
+func TestProcessIDPinsWhereTheCatalogIsClosed(t *testing.T) {
+	eachPIDStage(t, nil, func(t *testing.T, s *stage) {
+		s.behind.As("postgres", "").Exec(t, "REVOKE SELECT ON pg_catalog.pg_proc, pg_catalog.pg_class FROM PUBLIC")
+		c := s.proxied.Dial(t)
+		pid := c.MustQuery(t, "SELECT pg_backend_pid() FROM (SELECT count(*) FROM asked) n")[0]
+		c.MustQuery(t, "DISCARD ALL")
+		expectValues(t, c, "SELECT pg_backend_pid()", pid)
+	})
+}
+
 func TestMonitorsAndVouchedCallsTakeNoPin(t *testing.T) {
 	eachPIDStage(t, []string{"--plain-functions=sign"}, func(t *testing.T, s *stage) {
 		c := s.proxied.Dial(t)

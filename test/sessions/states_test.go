@@ -25,6 +25,7 @@ type holding struct {
 	name, make, show string
 	portable         bool // it outlasts any backend
 	knowsID          bool // make returns the ID of its process
+	own              bool // it logs in as a role in own-backend
 }
 
 var holdings = []holding{
@@ -38,6 +39,7 @@ var holdings = []holding{
 	{name: "cursor", make: "DECLARE c CURSOR WITH HOLD FOR SELECT 7", show: "FETCH c"},
 	{name: "channel", make: "LISTEN news", show: "SELECT pg_listening_channels()"},
 	{name: "process ID", make: "SELECT pg_backend_pid()", show: "SELECT 1", knowsID: true},
+	{name: "own backend", make: "SET work_mem = '7MB'", show: "SHOW work_mem", own: true},
 }
 
 // transactionState is reached by the requests before a fault, and left by those after it.
@@ -88,9 +90,9 @@ func holdsNoWork(c cell) bool { return isIdle(c) || strings.HasPrefix(c.state.na
 var faults = []fault{
 	{
 		name: "backends terminated", timings: []timing{atOnce, atRest, underWay},
-		ends: func(c cell) bool { return c.holding.knowsID },
+		ends: func(c cell) bool { return c.holding.knowsID || c.holding.own },
 		strike: func(t *testing.T, s *faultStage, proceed func()) {
-			const ofClients = "FROM pg_stat_activity WHERE usename = 'app'"
+			const ofClients = "FROM pg_stat_activity WHERE usename IN ('app', 'alone')"
 			proceed()
 			ended := s.admin.MustQuery(t, "SELECT pid, pg_terminate_backend(pid) "+ofClients)
 			pids := strings.NewReplacer("|t", "", "|f", "").Replace(strings.Join(ended, ","))

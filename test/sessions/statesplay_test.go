@@ -108,13 +108,13 @@ func newFaultStage(t *testing.T, install localpg.Install) *faultStage {
 	settings := map[string]string{"fsync": "off", "max_connections": "1000", "max_locks_per_transaction": "10"}
 	s := &faultStage{server: harness.StartPostgres(t, localpg.Options{Install: install, Settings: settings})}
 	createRoles(t, s.server)
-	s.server.Admin().Exec(t, schema)
+	s.server.Admin().Exec(t, "CREATE ROLE alone LOGIN IN ROLE app", schema)
 	var err error
 	s.link, err = faultlink.Start(s.server.Addr)
 	harness.Must(t, err)
 	t.Cleanup(s.link.Close)
 	s.proxy = harness.StartProxy(t, s.server.Admin().Via(s.link.Addr()).URL(),
-		"--max-backends", backends, "--busy-backends", backends, "--pause-timeout", "200ms")
+		"--max-backends", backends, "--busy-backends", backends, "--pause-timeout", "200ms", "--own-backend", "alone")
 	s.proxied, s.admin = s.server.Admin().As("app", "").Via(s.proxy.Addr), s.server.Admin().Dial(t)
 	return s
 }
@@ -170,7 +170,11 @@ type cellClient struct {
 
 // enter brings a new client to its state.
 func (s *faultStage) enter(t *testing.T, c cell) *cellClient {
-	client := &cellClient{Client: s.proxied.Dial(t), cell: c, next: c.struck}
+	db := s.proxied
+	if c.holding.own {
+		db = db.As("alone", "")
+	}
+	client := &cellClient{Client: db.Dial(t), cell: c, next: c.struck}
 	for i, r := range c.requests[:c.struck] {
 		if got := client.Do(r.step); got.Code() != r.replies.Code() || got.Broken() || i > 0 && !slices.Equal(got, r.replies) {
 			t.Fatalf("%s: before any fault, %v got\n%v\nand directly\n%v", c.name(), r.step, got, r.replies)

@@ -31,10 +31,24 @@ func RestsOnDefinitions(v *plain.Verdict) bool { return v.Unread || v.Proved() !
 // MayDiscard reports whether a statement runs code that could not be read, and so could be DISCARD SEQUENCES. That would leave no
 // sign, since the backend lacks the session's values. Behind a closed catalog all is unreadable, and lastval would never work.
 func MayDiscard(v *plain.Verdict) bool {
-	return v.Level == plain.Owner && v.Kinds.Has(plain.Unseen) && !v.Unread && v != ClosedCatalog
+	return v.Level == plain.Owner && v.Kinds.Has(plain.Unseen) && !v.Unread && !IsClosed(v)
 }
 
 // ClosedCatalog is the verdict where the server will not show the definitions.
 var ClosedCatalog = &plain.Verdict{
 	State: plain.State{Kinds: plain.Unseen}, Level: plain.Owner, Cause: plain.Cause{Object: "the catalog", Why: "is closed to the session's role"},
 }
+
+// closedWithPID is ClosedCatalog for a statement whose own text calls pg_backend_pid().
+var closedWithPID = &plain.Verdict{State: plain.State{Kinds: ClosedCatalog.Kinds | plain.KnowsPID}, Level: plain.Owner, Cause: ClosedCatalog.Cause}
+
+// Closed returns what takes the place of a verdict there.
+func Closed(v *plain.Verdict) *plain.Verdict {
+	if v.Kinds.Has(plain.KnowsPID) {
+		return closedWithPID
+	}
+	return ClosedCatalog
+}
+
+// IsClosed reports whether a verdict is one of those.
+func IsClosed(v *plain.Verdict) bool { return v == ClosedCatalog || v == closedWithPID }

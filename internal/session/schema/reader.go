@@ -44,7 +44,7 @@ func IsDenial(err error) bool {
 func (r *Reader) Prove(claim *plain.Statement, params [][]byte, path func() []string) *plain.Verdict {
 	v := r.Database.Prove(claim, params, path)
 	if r.IsForbidden() && reach.RestsOnDefinitions(v) {
-		return reach.ClosedCatalog
+		return reach.Closed(v)
 	}
 	return v
 }
@@ -70,6 +70,6 @@ func (r *Reader) Refresh(ask catalog.Ask, since plain.Moment, verdicts []*plain.
 		}
 		r.forbidden = time.Now()
 	}
-	verdicts[0] = reach.ClosedCatalog
+	verdicts[0] = reach.Closed(verdicts[0])
 	return false, nil
 }
