@@ -64,7 +64,7 @@ func (s *session) couldMerge(st *prepared.Statement) bool {
 		return false
 	}
 	l := s.link
-	if !s.env.asciiSafe || !barrier.MarksMatter(l.Conn) { // its text cannot be read, or a barrier waits for no standby
+	if !s.env.ASCIISafe || !barrier.MarksMatter(l.Conn) { // its text cannot be read, or a barrier waits for no standby
 		return true
 	}
 	away := s.m.barrier.StandbyAway(l.Conn)
@@ -127,7 +127,7 @@ func (s *session) awaitBarrier(checked bool) error {
 	risk, mayReset := l.risk(checked), l.work.reach.Kinds.Has(plain.Relaxes|plain.AnySetting)
 	doubt := barrier.Doubt{
 		Ticket: l.work.ticket, OnDisk: risk.OnDisk(),
-		Applies: risk.MayApply(s.signals.Cancelled()) || l.Conn.Applies(s.env.settings) || mayReset && l.Conn.Applies(s.env.given),
+		Applies: risk.MayApply(s.signals.Cancelled()) || l.Conn.Applies(s.env.Settings) || mayReset && l.Conn.Applies(s.env.Given),
 		Spared:  func() bool { return risk.Spared(s.stillCannotSkip) },
 		Read:    func() bool { return risk.Read() && s.stillHolds() },
 	}
@@ -195,7 +195,7 @@ func (s *session) waitsThoughItReads(query *prepared.Statement) bool {
 func (s *session) maySkipUnlent(text *prepared.Statement, execute *classify.Command, lent *prepared.Statement) bool {
 	for _, c := range slices.Backward(text.Summary.Commands) {
 		if c.Verb == classify.Prepare && c.Name == execute.Name && c.Index < execute.Index {
-			claim := plain.Query(text.SQL[c.Start:c.End], s.env.dialect)
+			claim := plain.Query(text.SQL[c.Start:c.End], s.env.Dialect)
 			return s.proveAhead(&claim, nil).Kinds.Has(plain.Skips | plain.SkipsAfterWrite | reach.HiddenSkips)
 		}
 	}

@@ -17,7 +17,7 @@ func (s *session) cutCommit() bool {
 	query := &s.query
 	text := s.summaryOf(query)
 	if len(text.Commands) != 2 || !text.StartsWith(classify.Begin, classify.Start) || text.Commands[1].Verb != classify.Commit ||
-		!s.env.asciiSafe || !s.waitsThoughItReads(query) || !lastCommit.Match(query.SQL[text.Commands[1].Head:]) {
+		!s.env.ASCIISafe || !s.waitsThoughItReads(query) || !lastCommit.Match(query.SQL[text.Commands[1].Head:]) {
 		return false
 	}
 	query.SQL, query.Classified = query.SQL[:text.Commands[1].Head], false

@@ -47,7 +47,7 @@ func (s *session) farewell() *farewell.Client {
 
 func (s *session) tidy() *ending.Tidier {
 	if s.tidier == nil {
-		s.tidier = &ending.Tidier{Txn: &s.txn, Dialect: &s.env.dialect, Unlock: s.unlockAll}
+		s.tidier = &ending.Tidier{Txn: &s.txn, Dialect: &s.env.Dialect, Unlock: s.unlockAll}
 	}
 	return s.tidier
 }

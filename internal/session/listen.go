@@ -21,7 +21,7 @@ func isPlainChannel(name *classify.Name) bool {
 
 func (s *session) listen(ctx context.Context, channels []string) *wire.Error {
 	if s.listener == nil {
-		s.listener = s.m.hub.Subscriber(s.client.Login, s.param("server_encoding"), s.wake)
+		s.listener = s.m.hub.Subscriber(s.client.Login, s.env.Param("server_encoding"), s.wake)
 	}
 	if err := s.listener.Listen(ctx, channels...); err != nil {
 		return sqlerr.OfWait(ctx, err)
@@ -35,7 +35,7 @@ func (s *session) listenToAll(commands []classify.Command) *wire.Error {
 	for i := range commands {
 		channels[i] = commands[i].Name.String()
 	}
-	ctx, stop := s.signals.Patience(s.env.statementTimeout)
+	ctx, stop := s.signals.Patience(s.env.StatementTimeout)
 	defer stop()
 	return s.listen(ctx, channels)
 }
@@ -93,7 +93,7 @@ func (s *session) takeNotifications() error {
 func (s *session) deliverNotifications(ctx context.Context) (err error) {
 	for err == nil {
 		had := len(s.out)
-		s.out, err = s.listener.Take(ctx, s.out, s.param("client_encoding"))
+		s.out, err = s.listener.Take(ctx, s.out, s.env.Param("client_encoding"))
 		if s.showSenders(s.out[had:]); err != nil || !s.listener.Due() {
 			break
 		}

@@ -59,7 +59,7 @@ func (s *session) hiddenName(name []byte, st, text *prepared.Statement) (why str
 		}
 		hidden := ""
 		if st.Beside != now && now.HidesAny() {
-			hidden = now.Hidden(classify.UnqualifiedNames(st.SQL, s.env.dialect), st.Beside)
+			hidden = now.Hidden(classify.UnqualifiedNames(st.SQL, s.env.Dialect), st.Beside)
 		}
 		if hidden != "" && !st.Beside.HasSchema() { // the server would find it too
 			st.Kept, hidden = 0, ""
@@ -94,7 +94,7 @@ func (s *session) mayHide(text, st *prepared.Statement) (string, error) {
 	if !reach.KindsOf(v).Has(plain.Temporary) {
 		return "", nil
 	}
-	names := st.Beside.Lacks(s.statements.Temporaries.Lacks(classify.UnqualifiedNames(st.SQL, s.env.dialect)))
+	names := st.Beside.Lacks(s.statements.Temporaries.Lacks(classify.UnqualifiedNames(st.SQL, s.env.Dialect)))
 	if v.Level != plain.Owner && !v.Kinds.Has(plain.DefinesWithin) && !slices.Contains(v.Makes, plain.Unknown) &&
 		!slices.Contains(s.path(), "pg_temp") && !classify.MayGiveUnspelledName(text.SQL) {
 		names = slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(v.Makes, name) })
@@ -102,7 +102,7 @@ func (s *session) mayHide(text, st *prepared.Statement) (string, error) {
 	if len(names) == 0 {
 		return "", nil
 	}
-	rows, err := s.askAhead(prepared.PermanentSQL(textArray(names)), s.mayRunApart())
+	rows, err := s.askAhead(prepared.PermanentSQL(sqltext.TextArray(names)), s.mayRunApart())
 	if len(rows) == 0 {
 		return "", err
 	}
@@ -147,7 +147,7 @@ func (s *session) passedTime(name []byte, st *prepared.Statement) (why string, e
 	if st.Freeze == prepared.NoTime && !reused || s.statements.IsNew(st) || st.Freeze != prepared.Spent && s.has(name, st, prepared.Ready) {
 		return "", nil
 	}
-	literals := classify.ClockLiterals(st.SQL, s.env.dialect)
+	literals := classify.ClockLiterals(st.SQL, s.env.Dialect)
 	if slices.ContainsFunc(literals, func(l classify.ClockLiteral) bool { return l.Now }) && (!reused || s.declaresNow(st)) &&
 		s.resolve(st, nil).Kinds.Has(plain.Writes) {
 		return "it would store a later 'now' than that of its Parse", nil
@@ -194,7 +194,7 @@ func (s *session) lendListed(text *prepared.Statement, v *plain.Verdict) error {
 	lists, onlyNames := false, true
 	note := func(st *prepared.Statement, v *plain.Verdict) {
 		if v.Kinds.Has(plain.ReadsStatements) {
-			lists, onlyNames = true, onlyNames && v.Level != plain.Owner && classify.ListsOnlyNames(st.SQL, s.env.dialect)
+			lists, onlyNames = true, onlyNames && v.Level != plain.Owner && classify.ListsOnlyNames(st.SQL, s.env.Dialect)
 		}
 	}
 	note(text, v)

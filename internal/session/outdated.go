@@ -167,7 +167,7 @@ func (s *session) exactLookup(in prepared.Lookup) prepared.Lookup {
 		return in
 	}
 	exact := prepared.Lookup{Temporary: in.Temporary}
-	for name, value := range map[string]*string{searchPath: &exact.Path, roleSetting: &exact.Role, userSetting: &exact.User} {
+	for name, value := range map[string]*string{settings.SearchPath: &exact.Path, settings.Role: &exact.Role, settings.SessionAuthorization: &exact.User} {
 		rows, _ := s.askAhead("SHOW "+name, false)
 		if len(rows) == 0 {
 			return in
@@ -184,12 +184,12 @@ func (s *session) exactLookup(in prepared.Lookup) prepared.Lookup {
 func (s *session) searched(in prepared.Lookup) []string {
 	role := in.Role
 	if role == "" && in.User == "" {
-		role = s.link.defaultRole
+		role = s.link.defaults.Role
 	}
 	if role == "" || role == noRole || role == settings.Unset {
 		role = cmp.Or(in.User, s.client.Login.User)
 	}
-	names := append([]string{settings.RoleName(role)}, plain.SchemasIn(cmp.Or(in.Path, s.link.defaultPath))...)
+	names := append([]string{settings.RoleName(role)}, plain.SchemasIn(cmp.Or(in.Path, s.link.defaults.Path))...)
 	for i, name := range names {
 		if name == "$user" {
 			names[i] = names[0]
@@ -199,5 +199,5 @@ func (s *session) searched(in prepared.Lookup) []string {
 }
 
 func (s *session) hasTimeLiteral(st *prepared.Statement) bool {
-	return s.mayHaveTime(st) && classify.HasTimeLiteral(st.SQL, s.env.dialect)
+	return s.mayHaveTime(st) && classify.HasTimeLiteral(st.SQL, s.env.Dialect)
 }

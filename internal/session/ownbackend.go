@@ -36,9 +36,9 @@ func (s *session) takeOwnBackend() error {
 	}
 	s.m.metrics.OwnBackends.Given.Inc()
 	s.holds, s.toldPID = carry.OwnBackend, s.link.Conn.PID
-	s.env.named = settings.Set{} // the server itself resets it to that
+	s.env.Named = settings.Set{} // the server itself resets it to that
 	s.link.withdraw()
-	if err := s.readDefaults(); err != nil {
+	if err := s.link.defaults.Read(&s.link.Line); err != nil {
 		return sqlerr.From(err)
 	}
 	return s.save()

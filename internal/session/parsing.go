@@ -8,6 +8,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry/environ"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/reach"
@@ -31,20 +32,20 @@ func (s *session) deriveParsing() {
 	parsing := make([]settings.Param, 0, 10)
 	reported, unreported := classify.ParsingSettings()
 	for _, name := range reported {
-		parsing = append(parsing, settings.Param{Name: name, Value: s.param(name)})
+		parsing = append(parsing, settings.Param{Name: name, Value: s.env.Param(name)})
 	}
 	for _, name := range unreported {
-		if value, ok := s.env.settings.Get(name); ok {
+		if value, ok := s.env.Settings.Get(name); ok {
 			parsing = append(parsing, settings.Param{Name: name, Value: value})
 		}
 	}
-	s.env.parsing = settings.Set{}.WithAll(parsing...)
+	s.env.Parsing = settings.Set{}.WithAll(parsing...)
 }
 
 // noteAdjusts records whether a statement may change how later ones are read. So may the end of its transaction.
 func (s *session) noteAdjusts(summary *classify.Summary, v *plain.Verdict) {
 	l := s.link
-	l.work.flight.resets = l.work.flight.resets || len(v.Defaults) > 0 || setsName(&v.State)
+	l.work.flight.resets = l.work.flight.resets || len(v.Defaults) > 0 || environ.SetsName(&v.State)
 	if r := &l.work.reach; len(r.Schemas)+len(r.Defaults) > 0 && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
 		l.work.unwound = true
 	}
@@ -88,7 +89,7 @@ func (s *session) takeParsing(row []byte) {
 	names, _ := classify.ParsingSettings()
 	if values, _ := wire.DecodeDataRow(nil, row); len(values) == len(names) {
 		for i, name := range names {
-			s.env.parsing = s.env.parsing.With(name, string(values[i]))
+			s.env.Parsing = s.env.Parsing.With(name, string(values[i]))
 		}
 	}
 }
@@ -99,7 +100,7 @@ func (s *session) reading() prepared.Reading {
 	if s.link != nil {
 		began = s.leasedAt
 	}
-	return prepared.Reading{Parsing: s.env.parsing, At: now.At, Began: began, Changes: s.catalog.Changes(), Lookup: now.Lookup, Used: now}
+	return prepared.Reading{Parsing: s.env.Parsing, At: now.At, Began: began, Changes: s.catalog.Changes(), Lookup: now.Lookup, Used: now}
 }
 
 var lexingSettings = []string{"client_encoding", "standard_conforming_strings"}
@@ -108,18 +109,18 @@ var lexingSettings = []string{"client_encoding", "standard_conforming_strings"}
 func (s *session) lexesAlike(st *prepared.Statement) bool {
 	return !slices.ContainsFunc(lexingSettings, func(name string) bool {
 		then, _ := st.Parsing.Get(name)
-		now, _ := s.env.parsing.Get(name)
+		now, _ := s.env.Parsing.Get(name)
 		return then != now
 	})
 }
 
 // isDated reports whether a statement's literals or names would be read differently now than when it was parsed.
 func (s *session) isDated(st *prepared.Statement) bool {
-	if st.Parsing == s.env.parsing || !s.summaryOf(st).Plannable {
+	if st.Parsing == s.env.Parsing || !s.summaryOf(st).Plannable {
 		return false
 	}
 	then, _ := st.Parsing.Get("client_encoding")
-	now, _ := s.env.parsing.Get("client_encoding")
+	now, _ := s.env.Parsing.Get("client_encoding")
 	return st.Summary.Strings || then != now && !sqltext.IsASCII(st.SQL)
 }
 
@@ -128,8 +129,8 @@ func (s *session) asBefore(st *prepared.Statement) (restore func()) {
 	if !s.isDated(st) {
 		return func() {}
 	}
-	s.link.Run(adjustingSQL(s.env.parsing, st.Parsing))
-	return func() { s.link.Run(adjustingSQL(st.Parsing, s.env.parsing)) }
+	s.link.Run(adjustingSQL(s.env.Parsing, st.Parsing))
+	return func() { s.link.Run(adjustingSQL(st.Parsing, s.env.Parsing)) }
 }
 
 // adjustingSQL returns a statement that goes from one set of settings to another until the transaction ends.

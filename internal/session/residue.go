@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
@@ -25,7 +26,7 @@ func (s *session) useOf(v *plain.Verdict) residue.Use {
 	w := &s.link.work
 	u := residue.Use{
 		Client: &s.history, Statement: v, May: reach.KindsOf(v), Adjusts: adjusts(v) || len(v.Schemas) > 0, Adjusted: w.adjusted || len(w.reach.Schemas) > 0,
-		Profile: residue.Profile{Planning: s.env.shaping, Parsing: s.env.parsing}, Settings: s.env.settings,
+		Profile: residue.Profile{Planning: s.env.Shaping, Parsing: s.env.Parsing}, Settings: s.env.Settings,
 		Now: plain.Now(), Admitted: max(w.admittedAt, s.leasedAt), LastDDL: s.catalog.LastChange(),
 	}
 	if len(v.Rights) > 0 {
@@ -42,10 +43,10 @@ func (s *session) rolesFor(v *plain.Verdict) []string {
 	} else if len(w.reach.Roles) > 0 || len(v.Roles) > 0 && len(v.Rights) == 0 {
 		return slices.Concat(w.reach.Roles, v.Roles)
 	}
-	role, _ := s.env.settings.Get(roleSetting)
-	user, _ := s.env.settings.Get(userSetting)
+	role, _ := s.env.Settings.Get(settings.Role)
+	user, _ := s.env.Settings.Get(settings.SessionAuthorization)
 	if user == "" {
-		role = cmp.Or(role, s.link.defaultRole)
+		role = cmp.Or(role, s.link.defaults.Role)
 	}
 	if role == "" || role == noRole || role == settings.Unset {
 		role = cmp.Or(user, settings.RoleValue(s.client.Login.Defaults.Role(), s.client.Login.User))
@@ -105,7 +106,7 @@ func (s *session) askAboutCode(text *classify.Summary, v *plain.Verdict) error {
 	s.link.work.admittedAt = plain.Now()
 	b, u := &s.link.residue, s.useOf(v)
 	if names := b.MayBeHidden(&u); len(names) > 0 {
-		rows, err := s.askAhead(fmt.Sprintf(residue.TemporaryTypesSQL, textArray(names)), s.mayRunApart())
+		rows, err := s.askAhead(fmt.Sprintf(residue.TemporaryTypesSQL, sqltext.TextArray(names)), s.mayRunApart())
 		if b.NoteMade(slices.Concat(rows...)); err != nil || s.txn.Skipping() {
 			return err
 		}
@@ -166,7 +167,7 @@ func (s *session) distrustPlans() {
 // loadLibraries is for an idle backend. Validating a function in C loads its file, and unlike LOAD needs no superuser.
 // A loss shows at the next exchange.
 func (s *session) loadLibraries() {
-	for library, oid := range s.link.residue.Unloaded(&s.history, s.env.settings) {
+	for library, oid := range s.link.residue.Unloaded(&s.history, s.env.Settings) {
 		function := strconv.FormatUint(uint64(oid), 10)
 		if library == "plpgsql" {
 			function = "plpgsql_call_handler"

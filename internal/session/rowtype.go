@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -22,14 +23,14 @@ import (
 
 // lookup returns what decides, beside the catalog, what a statement's names stand for.
 func (s *session) lookup() (in prepared.Lookup) {
-	in.Path, _ = s.env.settings.Get(searchPath)
-	in.Role, _ = s.env.settings.Get(roleSetting)
-	in.User, _ = s.env.settings.Get(userSetting)
+	in.Path, _ = s.env.Settings.Get(settings.SearchPath)
+	in.Role, _ = s.env.Settings.Get(settings.Role)
+	in.User, _ = s.env.Settings.Get(settings.SessionAuthorization)
 	if in.Temporary = s.hadTemporary; s.link != nil {
 		r := &s.link.work.reach
 		in.Local = strings.Join(r.Schemas, ",")
-		in.Reset = slices.ContainsFunc(r.Defaults, func(d plain.Default) bool { return d.Name == "" || d.Name == searchPath })
-		in.Replaced = slices.Contains(r.Settings, searchPath) || slices.Contains(r.Locals, searchPath)
+		in.Reset = slices.ContainsFunc(r.Defaults, func(d plain.Default) bool { return d.Name == "" || d.Name == settings.SearchPath })
+		in.Replaced = slices.Contains(r.Settings, settings.SearchPath) || slices.Contains(r.Locals, settings.SearchPath)
 	}
 	return in
 }
@@ -75,10 +76,10 @@ func (s *session) askWithin(sql string, args ...string) ([][]string, error) {
 
 // keepColumns parses such a query so that it has its old result, and reports whether it could.
 func (s *session) keepColumns(name []byte, st *prepared.Statement, now []wire.Field) bool {
-	q := sqltext.ReadStarQuery(st.SQL, s.env.dialect)
+	q := sqltext.ReadStarQuery(st.SQL, s.env.Dialect)
 	ofNoTable := func(f wire.Field) bool { return f.Table == 0 }
 	if q == nil || !slices.ContainsFunc(now, ofNoTable) || st.Lookup != s.lookup() || strings.Contains(st.Lookup.Local, plain.Unknown) || s.history.Discarded > st.At ||
-		!s.env.asciiSafe || !s.lexesAlike(st) || s.isRewritten(st) || s.catalog.IsForbidden() {
+		!s.env.ASCIISafe || !s.lexesAlike(st) || s.isRewritten(st) || s.catalog.IsForbidden() {
 		return false
 	}
 	names := s.oldNames(st, q, now)
@@ -91,7 +92,7 @@ func (s *session) keepColumns(name []byte, st *prepared.Statement, now []wire.Fi
 		}
 	}
 	head, tail, end := q.Keeping(names)
-	e := carry.Edit(st.SQL[:end], s.env.dialect.UTF8)
+	e := carry.Edit(st.SQL[:end], s.env.Dialect.UTF8)
 	e.Add(head)
 	e.CopyTo(end)
 	e.Add(tail)

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
@@ -13,12 +14,12 @@ func (s *session) target() string {
 		}
 		return nil
 	})
-	_, name := sqltext.TargetOf(sql[:min(len(sql), head)], s.env.dialect)
+	_, name := sqltext.TargetOf(sql[:min(len(sql), head)], s.env.Dialect)
 	if name.Name == "" {
 		return s.client.Login.User
 	}
 	if name.Schema == "" {
-		name.Schema, _ = s.env.settings.Get(searchPath)
+		name.Schema, _ = s.env.Settings.Get(settings.SearchPath)
 	}
 	return name.String()
 }

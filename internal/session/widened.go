@@ -12,14 +12,14 @@ import (
 func (s *session) runAsDescribed(name []byte, st *prepared.Statement, now []wire.Field) bool {
 	then := st.Desc.Fields
 	nothingRan := s.statements.IsNew(st) && s.txn.Idle() && !s.link.Bound // or the change may be the client's own
-	if !nothingRan || !s.env.asciiSafe || s.isRewritten(st) || len(now) < len(then) || !prepared.SameResult(then, now[:len(then)]) {
+	if !nothingRan || !s.env.ASCIISafe || s.isRewritten(st) || len(now) < len(then) || !prepared.SameResult(then, now[:len(then)]) {
 		return false
 	}
 	var columns []string
 	for _, f := range then {
 		columns = append(columns, f.Name)
 	}
-	sql := sqltext.SpellOutStar(st.SQL, s.env.dialect, columns)
+	sql := sqltext.SpellOutStar(st.SQL, s.env.Dialect, columns)
 	if sql != nil {
 		s.parseAgain(name, st, sql, prepared.StandIn, nil)
 	}

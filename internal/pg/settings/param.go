@@ -8,6 +8,8 @@ const (
 	StatementTimeout     = "statement_timeout"
 	SessionAuthorization = "session_authorization"
 	Role                 = "role"
+	SearchPath           = "search_path"
+	IdleSessionTimeout   = "idle_session_timeout"
 )
 
 // Param is a name and a value, such as the content of a ParameterStatus.

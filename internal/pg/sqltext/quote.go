@@ -1,6 +1,9 @@
 package sqltext
 
-import "bytes"
+import (
+	"bytes"
+	"strings"
+)
 
 // QuoteIdent returns name as a quoted identifier.
 func QuoteIdent(name string) string { return string(appendIdent(nil, []byte(name))) }
@@ -27,4 +30,13 @@ func appendQuoted(dst, text []byte, quote, also byte) []byte {
 		dst = append(dst, c)
 	}
 	return append(dst, quote)
+}
+
+// TextArray returns an expression for an array of texts.
+func TextArray(texts []string) string {
+	quoted := make([]string, len(texts))
+	for i, text := range texts {
+		quoted[i] = QuoteLiteral(text)
+	}
+	return "ARRAY[" + strings.Join(quoted, ",") + "]"
 }

@@ -1,0 +1,51 @@
+package environ
+
+import (
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+)
+
+// NoteAssigned follows a statement that is about to run. One that may as well set a name as reset it is taken to set it.
+func (e *Env) NoteAssigned(summary *classify.Summary, f *plain.State) {
+	if summary.Has(classify.Rollback, classify.RollbackTo) && (summary.Count == 1 || !summary.Has(classify.Commit)) {
+		e.assigned = e.Valued
+		return
+	}
+	resets := func(name string) bool {
+		return slices.ContainsFunc(f.Defaults, func(d plain.Default) bool { return covers(d, name) && !d.Local })
+	}
+	for name := range e.assigned.All() {
+		if resets(name) {
+			e.assigned = e.assigned.Without(name)
+		}
+	}
+	for _, name := range f.Settings {
+		if onlyResets := summary.Count == 1 && !summary.Runs && resets(name); settings.IsCustom(name) && !onlyResets {
+			e.assigned = e.assigned.With(name, "")
+		}
+	}
+}
+
+// covers reports whether d resets the setting of this lower-case name.
+func covers(d plain.Default, name string) bool {
+	return d.Name == name || d.Name == "" && name != settings.Role && name != settings.SessionAuthorization
+}
+
+// IsPristine reports whether RESET ALL would change nothing, nor DISCARD ALL if that is meant.
+func (e *Env) IsPristine(discards bool) bool {
+	return e.Valued == e.Named || !discards && e.Valued.Without(settings.Role).Without(settings.SessionAuthorization) == e.Named
+}
+
+// Less returns the settings less those that a statement resets for the session, but for application_name.
+func (e *Env) Less(f *plain.State) settings.Set {
+	left := e.Settings
+	for name := range e.Settings.All() {
+		if name != settings.ApplicationName && slices.ContainsFunc(f.Defaults, func(d plain.Default) bool { return covers(d, name) && !d.Local }) {
+			left = left.Without(name)
+		}
+	}
+	return left
+}
