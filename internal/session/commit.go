@@ -48,7 +48,7 @@ func (s *session) noteAdmitted(st *prepared.Statement) error {
 	case !l.nothingCommits():
 	case commits && !l.work.flight.Executed && barrier.MarksMatter(l.Conn) && (!l.risk(true).Proved() || !s.expectsCheck(st) || s.m.barrier.StandbyAway(l.Conn)): // a check may fail
 		l.work.ticket = s.m.barrier.FreshTicketFor(s.signals.Context(), l.Conn)
-		return s.hearBackend()
+		return s.link.Hear()
 	default:
 		l.work.ticket = barrier.TicketFor(l.Conn)
 	}
@@ -70,16 +70,6 @@ func (s *session) couldMerge(st *prepared.Statement) bool {
 	away := s.m.barrier.StandbyAway(l.Conn)
 	l.CaughtUp = l.CaughtUp || away // a cancel may find the backend idle
 	return s.merger.CouldMerge(st.SQL, st.Params(), st == &s.query, away)
-}
-
-// hearBackend follows a wait. A loss meanwhile must show before the next message is sent, which would make that uncertain.
-func (s *session) hearBackend() error {
-	for l := s.link; len(l.Conn.R.Buffered()) > 0 || !l.Conn.Alive(); {
-		if err := s.receive(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // noteReply takes any reply for the client but an error.
@@ -173,7 +163,7 @@ func (s *session) beforeCommit() error {
 		return err
 	}
 	l.work.commits.NoteLocks(func() bool { return s.m.barrier.OnlyReads(s.signals.Context(), l.Conn) })
-	return s.hearBackend()
+	return s.link.Hear()
 }
 
 // needsBeforeCommit reports whether a Query must go in the extended protocol, for beforeCommit to fit in.

@@ -27,13 +27,13 @@ func (s *session) end(cause error) {
 }
 
 func (s *session) endForDrain() error {
-	if err := s.sendReplies(); err != nil {
+	if err := s.Flush(); err != nil {
 		return err
 	}
 	s.setState(status.Idle)
 	send := func(replies []byte) error {
 		s.out = append(s.out, replies...)
-		return s.sendReplies()
+		return s.Flush()
 	}
 	return s.farewell().Drain(send, s.opensBlock, s.letGo)
 }
@@ -78,9 +78,9 @@ func (s *session) opensBlock(typ byte, body []byte) bool {
 // letGo closes whatever the session still has of the node's.
 func (s *session) letGo() {
 	s.discard()
-	if s.listener != nil {
+	if s.listener.HasListened() {
 		s.listener.Close()
-		s.listener = nil
+		s.listener.Subscriber = nil
 	}
 	s.signals.Close()
 }
@@ -116,7 +116,7 @@ func (s *session) tellDoom() error {
 	case err != nil || typ == wire.MsgTerminate:
 		return ending.ErrClientLeft
 	case s.answerTidying(typ, body):
-		return s.sendReplies()
+		return s.Flush()
 	case wasRefused:
 		return s.endRefused(refused.cause)
 	}

@@ -4,24 +4,22 @@ import (
 	"context"
 	"errors"
 
-	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/listen"
+	"github.com/pgcarpool/pgcarpool/internal/session/output"
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 	"github.com/pgcarpool/pgcarpool/internal/session/status"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
-// A session listens through the hub. It answers a plain LISTEN or UNLISTEN itself, and leaves all others to a backend.
-
-// isPlainChannel reports whether the server would take a name as it is, with nothing to convert, fold or cut.
-func isPlainChannel(name *classify.Name) bool {
-	return sqltext.IsASCII(name.Bytes()) && len(name.Bytes()) < len(name)-1
-}
+// Package listen keeps a client's notifications in order. Here it gets the hub, the pool and the client's patience.
 
 func (s *session) listen(ctx context.Context, channels []string) *wire.Error {
-	if s.listener == nil {
-		s.listener = s.m.hub.Subscriber(s.client.Login, s.env.Param("server_encoding"), s.wake)
+	if !s.listener.HasListened() {
+		s.listener.Subscriber = s.m.hub.Subscriber(s.client.Login, s.env.Param("server_encoding"), s.wake)
 	}
 	if err := s.listener.Listen(ctx, channels...); err != nil {
 		return sqlerr.OfWait(ctx, err)
@@ -40,29 +38,11 @@ func (s *session) listenToAll(commands []classify.Command) *wire.Error {
 	return s.listen(ctx, channels)
 }
 
-func (s *session) unlisten(c *classify.Command) {
-	switch {
-	case s.listener == nil:
-	case c.Verb == classify.Unlisten:
-		s.listener.Unlisten(c.Name.String())
-	default:
-		s.listener.UnlistenAll()
-	}
-}
-
-// lostChannels returns the error with which the client's subscription has ended, or nil.
-func (s *session) lostChannels() *wire.Error {
-	if s.listener == nil {
-		return nil
-	}
-	return s.listener.Lost()
-}
-
 // catchUpNotifications precedes a request. An idle backend would have sent all that has been committed, so that no
 // UNLISTEN could drop it. A refusal is for the request, which must not run, and an error ends the session.
 // The server's statement_timeout does not count that time either.
 func (s *session) catchUpNotifications() (refusal *wire.Error, err error) {
-	if s.listener == nil || !s.txn.Between() {
+	if !s.listener.HasListened() || !s.txn.Between() {
 		return nil, nil
 	}
 	s.setState(status.Waiting)
@@ -89,24 +69,88 @@ func (s *session) takeNotifications() error {
 	return nil
 }
 
-// deliverNotifications gives the client all that are due, or else some of those that wait.
-func (s *session) deliverNotifications(ctx context.Context) (err error) {
-	for err == nil {
-		had := len(s.out)
-		s.out, err = s.listener.Take(ctx, s.out, s.env.Param("client_encoding"))
-		if s.showSenders(s.out[had:]); err != nil || !s.listener.Due() {
-			break
-		}
-		err = s.sendReplies()
+func (s *session) deliverNotifications(ctx context.Context) error {
+	return s.listener.Deliver(ctx, &s.out, s.env.Param("client_encoding"), s.Flush)
+}
+
+func (l *link) mayHaveNotified() bool {
+	return l.work.reach.Kinds.Has(plain.Notifies) || !l.risk(l.check.Passed()).Holds()
+}
+
+// hearOut is for a newly leased backend. As in catchUpNotifications, statement_timeout does not end its wait.
+// leasing is the context of the wait for a backend.
+func (s *session) hearOut(leasing context.Context, held *pool.Lease) error {
+	if !s.listener.HasListened() {
+		return nil
+	}
+	ctx, stop := s.signals.Patience(0)
+	defer stop()
+	return s.link.listening.HearOut(ctx, &s.listener, func() bool { return !held.Irreplaceable(leasing) })
+}
+
+// lendChannels has an idle backend listen on the session's channels.
+func (s *session) lendChannels() error {
+	l := s.link
+	if !s.listener.HasListened() || l.listening.Lent != nil {
+		return nil
+	}
+	err := l.listening.Lend(&s.listener)
+	if len(l.listening.Lent) > 0 {
+		l.work.reach.Kinds |= plain.Channels
 	}
 	return err
 }
 
-// showSenders takes notifications of which the client's own have its process ID. A client knows those by the ID that it
-// was told last, so they get that one, and no other may have it.
-func (s *session) showSenders(notifications []byte) {
-	if told := s.toldPID; told != 0 {
-		carry.ReplaceSender(notifications, told, 0)
-		carry.ReplaceSender(notifications, s.pid, told)
+// settleChannels moves the lease's changes to the hub, and leaves the backend with no channel.
+func (s *session) settleChannels() error {
+	b := &s.link.listening
+	if s.holds &^= carry.Unmarked; b.Lent == nil && !s.link.work.reach.Kinds.Has(plain.Channels) {
+		return nil
 	}
+	s.m.metrics.Probes.Channels.Inc()
+	listed, err := b.List()
+	switch {
+	case err == nil && (s.listensAlone() || b.Lent == nil && s.hubIsShutOut(listed)):
+		s.keepChannels(listed)
+	case err == nil:
+		h := listen.Handover{Backend: b, Client: &s.listener, Pending: &s.out, Listen: s.listenForGood, Pin: s.pinUnmarked}
+		err = h.Adopt(s.ctx, listed)
+	case b.Lent == nil:
+		return err // it may be tried again, since the hub delivers nothing meanwhile
+	}
+	if b.Channels = (listen.Channels{}); err != nil { // the client may have missed notifications
+		return sqlerr.From(err).WithSeverity("FATAL")
+	}
+	return nil
+}
+
+// listenForGood is listen for channels that have been committed, so that a cancel is too late.
+func (s *session) listenForGood(channels []string) error {
+	if e := s.listen(s.ctx, channels); e != nil {
+		return e
+	}
+	return nil
+}
+
+// pinUnmarked keeps the backend of a listener whose transaction ends with no mark.
+func (s *session) pinUnmarked() bool {
+	ctx, stop := context.WithTimeout(s.ctx, choreTimeout)
+	defer stop()
+	if s.lease.Count(ctx) != nil {
+		return false
+	}
+	s.holds |= carry.Unmarked
+	return true
+}
+
+// receiveNotification takes one from the backend. Where the hub has none for the client, they need not pile up behind a reply that is held back.
+func (s *session) receiveNotification(body []byte) (err error) {
+	b := &s.link.listening
+	if b.Receive(body); b.Lent == nil && len(b.Received) > output.MaxWhole {
+		var earlier []byte
+		earlier, s.out = listen.Sift(s.out)
+		s.link.work.flight.Noticed = 0
+		_, err = s.Write(append(earlier, b.TakeReceived(&s.listener)...))
+	}
+	return err
 }

@@ -35,7 +35,7 @@ func (s *session) takeOwnBackend() error {
 		return sqlerr.From(err)
 	}
 	s.m.metrics.OwnBackends.Given.Inc()
-	s.holds, s.toldPID = carry.OwnBackend, s.link.Conn.PID
+	s.holds, s.listener.Told = carry.OwnBackend, s.link.Conn.PID
 	s.env.Named = settings.Set{} // the server itself resets it to that
 	s.link.withdraw()
 	if err := s.link.defaults.Read(&s.link.Line); err != nil {

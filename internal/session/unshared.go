@@ -15,7 +15,7 @@ import (
 const glance = time.Millisecond
 
 func (s *session) listensAlone() bool {
-	return s.holds&carry.Hears != 0 || s.listener == nil && s.m.pool.HasOnePlace(s.client.Login)
+	return s.holds&carry.Hears != 0 || !s.listener.HasListened() && s.m.pool.HasOnePlace(s.client.Login)
 }
 
 // hubIsShutOut has the hub listen on a backend's channels, unless a limit keeps that waiting for a place such as this client's.
@@ -49,7 +49,7 @@ func (s *session) relayNotifications() {
 		return
 	}
 	l := s.link
-	l.heard = append(l.heard, s.takeReceived()...)
+	l.heard = append(l.heard, s.link.listening.TakeReceived(&s.listener)...)
 	if !s.txn.Deferred() && s.txn.Idle() {
 		s.out, l.heard = append(s.out, l.heard...), nil
 	}

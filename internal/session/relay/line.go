@@ -6,6 +6,7 @@ package relay
 
 import (
 	"errors"
+	"os"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -63,14 +64,59 @@ type Client struct {
 
 // Replies takes the server's replies.
 type Replies interface {
-	// ExchangeBut sends the queued messages, and takes replies until only so many are unanswered.
-	ExchangeBut(few int) error
+	// Receive handles the backend's next message.
+	Receive() error
+	// Await is Receive for when an op is pending. It first passes on what may leave.
+	Await() error
+	// Undo takes back what queuing an op has changed, since that has failed or is skipped.
+	Undo(o *Op, failed bool)
 	// Refuse gives the client an error that a query of the node's own has met in its transaction.
 	Refuse(e *wire.Error)
 }
 
 // Exchange sends the queued messages and takes replies until all are answered.
-func (l *Line) Exchange() error { return l.Replies.ExchangeBut(0) }
+func (l *Line) Exchange() error { return l.ExchangeBut(0) }
+
+// ExchangeBut is an Exchange that does not wait for the answers to the last few messages.
+func (l *Line) ExchangeBut(few int) error {
+	if l.Broken != nil {
+		return ErrLost
+	}
+	if l.Ops.State() == pipeline.Skipping {
+		l.Ops.Skip(l.Replies.Undo)
+	}
+	if l.Bound && !l.Sent {
+		if err := l.Hear(); err != nil {
+			return err
+		}
+	}
+	if len(l.Send) > 0 {
+		l.Write(l.Send)
+		if l.Send = l.Send[:0]; l.Broken != nil {
+			return ErrLost
+		}
+	}
+	for len(l.Ops.Pending()) > few {
+		if err := l.Replies.Await(); err != nil {
+			return err
+		}
+	}
+	if few == 0 {
+		l.Ops.Clear()
+		l.names = l.names[:0]
+	}
+	return nil
+}
+
+// Hear follows a wait. A loss meanwhile must show before the next message is sent, which would make that uncertain.
+func (l *Line) Hear() error {
+	for len(l.Conn.R.Buffered()) > 0 || !l.Conn.Alive() {
+		if err := l.Replies.Receive(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // CatchUp has the server answer all that is queued, without ending the transaction. It returns ErrSkipped if the request has failed.
 func (l *Line) CatchUp() error {
@@ -141,8 +187,20 @@ func (l *Line) Keep(name []byte) []byte {
 	return l.names[len(l.names)-len(name):]
 }
 
-// Clear frees the ops, all of which have been answered.
-func (l *Line) Clear() {
-	l.Ops.Clear()
-	l.names = l.names[:0]
+// Watch calls wake if the idle backend speaks or goes. Nothing else may use it until stop has returned.
+func (l *Line) Watch(wake func()) (stop func() (spoke bool)) {
+	result := make(chan bool)
+	go func() {
+		_, _, err := l.Conn.R.Header()
+		spoke := !errors.Is(err, os.ErrDeadlineExceeded)
+		if spoke {
+			wake()
+		}
+		result <- spoke
+	}()
+	return func() bool {
+		l.Conn.SetDeadline(time.Unix(1, 0))
+		defer l.Conn.SetDeadline(time.Time{})
+		return <-result
+	}
 }

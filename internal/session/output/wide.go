@@ -1,4 +1,4 @@
-package session
+package output
 
 import (
 	"bytes"
@@ -17,40 +17,48 @@ import (
 // So where a write may have committed, a wide row is read whole if that takes little memory. A wider one is completed
 // with filler if the backend is lost inside it, and the error that follows voids it.
 
-// maxWhole is the widest row that is read whole. A backend keeps a buffer of this size anyway.
-const maxWhole = 1 << 20
+// MaxWhole is the widest row that is read whole. A backend keeps a buffer of this size anyway.
+const MaxWhole = 1 << 20
 
 // streamed are the replies that carry results.
 var streamed = []byte{wire.MsgDataRow, wire.MsgCopyData, wire.MsgFunctionCallResponse}
 
-// stream relays a large one of those without holding it.
-func (s *session) stream(length int) error {
-	if err := s.sendReplies(); err != nil {
-		return err
-	}
-	s.link.work.completed = false
-	return s.streamNext(length)
+// IsWide reports whether a reply is a result that is too large to hold.
+func IsWide(typ byte, length int) bool { return length > Chunk && slices.Contains(streamed, typ) }
+
+// IsLongReport reports whether it is such a notice or error.
+func IsLongReport(typ byte, length int) bool {
+	return length > MaxWhole && (typ == wire.MsgNoticeResponse || typ == wire.MsgErrorResponse)
 }
 
-// receiveLongReport judges a long notice or error by its start. If that is then among the replies, the whole takes its place.
-func (s *session) receiveLongReport(o *relay.Op) error {
-	l := s.link
-	_, length, _ := l.Conn.R.Header() // which has arrived
-	typ, start, err := l.Conn.R.PeekReport(chunk)
-	if err != nil {
-		return l.Lose(err)
-	} else if err := s.handle(o, typ, start); err != nil {
+// Stream relays a wide reply, whose header has arrived.
+func (q *Queue) Stream(length int) error {
+	if err := q.Client.Flush(); err != nil {
 		return err
 	}
-	for rest := s.out; len(rest) > 0; {
+	q.Completed = false
+	return q.streamNext(length)
+}
+
+// StreamReport has handle judge a long report by its start. If that is then pending, the whole takes its place.
+func (q *Queue) StreamReport(length int, handle func(typ byte, start []byte) error) error {
+	l := q.Line
+	typ, start, err := l.Conn.R.PeekReport(Chunk)
+	if err != nil {
+		return l.Lose(err)
+	} else if err := handle(typ, start); err != nil {
+		return err
+	}
+	out := *q.Pending
+	for rest := out; len(rest) > 0; {
 		found, body, next, _ := wire.Cut(rest)
 		if found == typ && bytes.Equal(body, start) {
-			at := len(s.out) - len(rest)
-			s.out, l.work.flight.Noticed = append(s.out[:at], next...), 0
-			if err := s.sendFirst(at); err != nil {
+			at := len(out) - len(rest)
+			*q.Pending, q.Request.Noticed = append(out[:at], next...), 0
+			if err := flushFirst(q.Pending, q.Client, at); err != nil {
 				return err
 			}
-			return s.streamNext(length)
+			return q.streamNext(length)
 		}
 		rest = next
 	}
@@ -61,15 +69,15 @@ func (s *session) receiveLongReport(o *relay.Op) error {
 }
 
 // streamNext passes the backend's next message on, ahead of any pending replies.
-func (s *session) streamNext(length int) error {
-	l := s.link
-	mayCommit := l.work.flight.Commit != flight.CommitsNothing && l.work.reach.Kinds.Has(plain.Writes)
-	if mayCommit && length <= maxWhole {
+func (q *Queue) streamNext(length int) error {
+	l := q.Line
+	mayCommit := q.Request.Commit != flight.CommitsNothing && l.Reach.Kinds.Has(plain.Writes)
+	if mayCommit && length <= MaxWhole {
 		if _, _, err := l.Conn.R.Peek(); err != nil {
 			return l.Lose(err)
 		}
 	}
-	row := wideRow{to: s}
+	row := wideRow{to: q.Client}
 	err := l.Conn.R.Stream(&row)
 	if err == nil {
 		return nil
@@ -131,13 +139,13 @@ func (w *wideRow) pass(p []byte) int {
 
 // fill completes the message with zeros. The last column takes what the others leave, and a report's last field is filled with blanks.
 func (w *wideRow) fill() error {
-	zeros, blanks := make([]byte, chunk), bytes.Repeat([]byte{' '}, chunk)
+	zeros, blanks := make([]byte, Chunk), bytes.Repeat([]byte{' '}, Chunk)
 	for w.held = nil; w.left > 0 && w.err == nil; {
 		switch {
 		case w.report && w.value > 2:
-			_, _ = w.Write(blanks[:min(w.value-2, chunk)])
+			_, _ = w.Write(blanks[:min(w.value-2, Chunk)])
 		case w.value > 0:
-			_, _ = w.Write(zeros[:min(w.value, chunk)]) // w.err has any failure
+			_, _ = w.Write(zeros[:min(w.value, Chunk)]) // w.err has any failure
 		case w.columns > 1:
 			_, _ = w.Write(zeros[:4])
 		default:

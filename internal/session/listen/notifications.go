@@ -1,4 +1,4 @@
-package carry
+package listen
 
 import (
 	"bytes"
@@ -34,8 +34,8 @@ func notifications(stream []byte) iter.Seq[notification] {
 	}
 }
 
-// ReplaceSender changes one process ID to another throughout a stream.
-func ReplaceSender(stream []byte, from, to uint32) {
+// replaceSender changes one process ID to another throughout a stream.
+func replaceSender(stream []byte, from, to uint32) {
 	for n := range notifications(stream) {
 		if n.isFrom(from) {
 			binary.BigEndian.PutUint32(n[wire.HeaderLen:], to)
@@ -55,8 +55,8 @@ func Sift(messages []byte) (stream, others []byte) {
 	return stream, others
 }
 
-// Without returns a stream less the notifications of another that ends at the same place.
-func Without(stream, other []byte) []byte {
+// without returns a stream less the notifications of another that ends at the same place.
+func without(stream, other []byte) []byte {
 	surplus := map[string]int{}
 	for n := range notifications(stream) {
 		surplus[string(n)]++

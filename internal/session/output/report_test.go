@@ -1,4 +1,4 @@
-package session
+package output
 
 import (
 	"bytes"
@@ -14,12 +14,12 @@ import (
 func TestNoticeGoesAheadOfTheTagWithoutReadingEarlierOnes(t *testing.T) {
 	body := []byte("SNOTICE\x00Mchecked\x00\x00")
 	notice, tag := wire.Append(nil, wire.MsgNoticeResponse, body), wire.AppendCommandComplete(nil, "INSERT 0 1")
-	s := &session{link: new(link), scratch: new(scratch)}
-	s.out, s.link.work.flight.Lone = bytes.Clone(tag), flight.ConvertedRead
-	s.notice(new(relay.Op), body)
-	copy(s.out[1:], wire.Append(nil, 0, make([]byte, len(body)+len(tag)))[1:wire.HeaderLen]) // a search from the start would now miss the tag
-	s.notice(new(relay.Op), body)
-	if got, want := s.out[len(notice):], slices.Concat(notice, tag); !bytes.Equal(got, want) {
+	out := bytes.Clone(tag)
+	q := Queue{Pending: &out, Request: &flight.Request{Lone: flight.ConvertedRead}}
+	q.Notice(new(relay.Op), body)
+	copy(out[1:], wire.Append(nil, 0, make([]byte, len(body)+len(tag)))[1:wire.HeaderLen]) // a search from the start would now miss the tag
+	q.Notice(new(relay.Op), body)
+	if got, want := out[len(notice):], slices.Concat(notice, tag); !bytes.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
