@@ -32,11 +32,7 @@ func (s *session) forfeitsPlace(held *pool.Lease, n *need) bool {
 // parseMayWait tries a statement on an idle backend, and reports whether its Parse may wait for a lock.
 func (s *session) parseMayWait(st *prepared.Statement) bool {
 	const codeDenied = "42501" // perhaps the timeout itself
-	l, own := s.link, relay.Asked()
-	l.Undefer()
-	l.Execute(tolerantSQL, own)
-	l.Parse(nil, st.SQL, st.Params(), own)
-	l.Sync(own)
-	_, err := s.takeAnswer()
+	l := s.link
+	_, err := l.Ask(relay.Query{SQL: tolerantSQL, Queue: func() { l.Parse(nil, st.SQL, st.Params(), relay.Asked()) }, Timed: true, Once: true})
 	return err != nil && (!sqlerr.IsRefusal(err) || sqlerr.From(err).Class() != "42" && sqlerr.From(err).Class() != "22" || wire.HasCode(err, codeDenied))
 }

@@ -38,7 +38,7 @@ func (s *session) seekLurking(n need) error {
 	if s.lurking != mayLurk || !barrier.MarksMatter(s.link.Conn) || n.first != nil && s.resolve(n.first, n.params).Kinds.Has(reach.HiddenSkips) {
 		return nil
 	}
-	rows, err := s.ask("SET LOCAL statement_timeout = 0; SELECT pg_catalog.pg_my_temp_schema()")
+	rows, err := s.link.Ask(relay.Query{SQL: "SELECT pg_catalog.pg_my_temp_schema()"})
 	switch {
 	case s.link.Broken != nil:
 		return relay.ErrLost

@@ -14,6 +14,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/reach"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/residue"
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
@@ -98,7 +99,7 @@ func (s *session) areUnchanged(definitions []*plain.Verdict, since plain.Moment,
 	return !changed && err == nil && !slices.ContainsFunc(definitions, stale)
 }
 
-// askAboutCode comes ahead of mayRun, and asks what that needs to know of compiled code. The caller must check s.txn.Skipping.
+// askAboutCode comes ahead of mayRun, and asks what that needs to know of compiled code.
 func (s *session) askAboutCode(text *classify.Summary, v *plain.Verdict) error {
 	if len(v.Rights)+len(v.Declares) == 0 || s.txn.Failed() || text.Early && !s.mayRunApart() { // a query would take the snapshot
 		return nil
@@ -106,13 +107,13 @@ func (s *session) askAboutCode(text *classify.Summary, v *plain.Verdict) error {
 	s.link.work.admittedAt = plain.Now()
 	b, u := &s.link.residue, s.useOf(v)
 	if names := b.MayBeHidden(&u); len(names) > 0 {
-		rows, err := s.askAhead(fmt.Sprintf(residue.TemporaryTypesSQL, sqltext.TextArray(names)), s.mayRunApart())
-		if b.NoteMade(slices.Concat(rows...)); err != nil || s.txn.Skipping() {
+		rows, err := s.link.Ask(relay.Query{SQL: fmt.Sprintf(residue.TemporaryTypesSQL, sqltext.TextArray(names)), Place: relay.Ahead(s.mayRunApart())})
+		if b.NoteMade(slices.Concat(rows...)); err != nil {
 			return err
 		}
 	}
 	if q := b.Question(&u, false); q != nil && (v.Kinds.Has(plain.KeepsRight) || b.Objection(&u) != residue.None) {
-		rows, err := s.askAhead(q.SQL(), s.mayRunApart())
+		rows, err := s.link.Ask(relay.Query{SQL: q.SQL(), Place: relay.Ahead(s.mayRunApart())})
 		b.Answer(q, rows)
 		return err
 	}

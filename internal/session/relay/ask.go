@@ -94,6 +94,14 @@ func (l *Line) Ask(q Query) ([][]string, error) {
 	return nil, l.CatchUp()
 }
 
+// Ping has an idle backend answer a Sync. It fails only if that is lost.
+func (l *Line) Ping() error {
+	if _, err := l.Ask(Query{Once: true}); l.Broken != nil {
+		return err
+	}
+	return nil
+}
+
 func (l *Line) insist(q *Query) (rows [][]string, err error) {
 	alone := l.Txn.Idle()
 	for tries, began := 1, time.Now(); ; tries++ {
