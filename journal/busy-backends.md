@@ -143,5 +143,35 @@ Every backend also met every trigger, and [each first use](the-check.md) was a s
 A backend now takes the first of 16 queued requests that is like its last. None is overtaken more than 32 times, and a shorter queue keeps its order.
 Beside that test run, a statement cost the server 142 and 146 µs against 161 and 162. **That gain did not repeat.** On quieter cores, this and the last change together gave 24.9 and 26.6 thousand statements a second,
 against 26.7 and 28.1 with neither. One later run with only this gave 29.6. In its samples, parsing and planning took 16.6% of the server against 17.6%, and comparing definitions 3.9% against 5.0%. So it gains about 2% at most. Neither change was timed on 8 cores by itself.
+This one was later deleted, since it chose a backend in a second place.
 
 To spare those sweeps by a look at functions and operators was not built: three quarters of them had also read a type, for which no cache tells of changes.
+
+## Which of these rules pay
+
+A review proposed to keep only the limit on busy backends and one bound on dials, since a fixed 24 had mostly done as well. So each other rule was switched off in a scratch build.
+
+PostgreSQL 18 had two cores, and no `fsync`. Three nodes with default settings and pgbench's 600 clients had two more, on a busy machine. The load was 40% inserts, 40% selects and 20% short transactions on 24 tables, from a cold start.
+*Far* is a round trip of 10 ms through `faultlink`. Figures are thousands of transactions a second from 7 to 13 s, for each run, and then the backends of all nodes. Runs took turns, so compare within a table.
+
+| Rules | Near | Backends | Far | Backends |
+|---|---|---|---|---|
+| Only the bound on cold backends | 3.6, 2.8, 5.7 | 269-300 | 3.5, 3.1, 2.3 | 300 |
+| And a queue earns a backend by waiting | 8.3, 8.0, 4.0 | 240-284 | 3.1, 3.7, 2.0 | 300 |
+| And slow logins hold growth back | 16.8, 12.7, 15.2 | 80-157 | 6.0, 6.2, 3.5 | 207-263 |
+| **All** | 15.3, 18.4, 10.8 | 73-97 | 7.3, 6.3, 6.7 | 188-240 |
+
+**The guess was wrong.** With one bound the pool opens its whole budget within seconds, and does a quarter to a half of the work, with a p99 of 0.5 to 1.8 s against 0.1 to 0.2. We had feared that the rules starve a distant server, and there they doubled its rate.
+That server was short of processors too. One that is distant and idle was not measured again.
+
+Each of the smaller rules, near, in an order that rotated:
+
+| Without | Rate | Backends | Kept since |
+|---|---|---|---|
+| Nothing | 10.4, 9.0, 10.2, 11.8 | 77-85 | |
+| The share of an overloaded server | 9.7, 7.5, 10.7, 6.9 | 95-136 | It is a sixth of the rate |
+| The wait for a core | 10.4, 10.1, 8.3, 9.7 | 66-98 | 7% is within this noise, but on 8 cores it had made the difference between 123 and 91 backends |
+| Earning a backend | 11.1, 10.6, 11.2, 7.1 | 71-108 | It gains nothing here. But a node that merges nothing has neither of the two above. With those off, it gave 9.3, 13.2, 10.8, 11.6 against 11.6, 10.0, 9.1, 9.7, on 78-103 backends against 104-198 |
+
+The backend that keeps the look-ups' plans made no difference at 1,500 statements a second: the longest around an `ANALYZE` took 21, 50 and 38 ms with it, and 46, 56 and 31 without.
+It stays for [what it did at 120,000 rows a second](disturbances.md#analyze), which these cores cannot repeat.
