@@ -25,7 +25,7 @@ type doubt struct {
 func (s *session) doubtState() error {
 	l := s.link
 	d := doubt{l.Broken, l.work.reach.ToRefresh(), s.doubtedSince()}
-	s.forgetDraws()
+	s.link.sequences.Lose()
 	s.discard()
 	return d
 }

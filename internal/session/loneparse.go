@@ -4,7 +4,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
-	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -32,7 +31,6 @@ func (s *session) forfeitsPlace(held *pool.Lease, n *need) bool {
 // parseMayWait tries a statement on an idle backend, and reports whether its Parse may wait for a lock.
 func (s *session) parseMayWait(st *prepared.Statement) bool {
 	const codeDenied = "42501" // perhaps the timeout itself
-	l := s.link
-	_, err := l.Ask(relay.Query{SQL: tolerantSQL, Queue: func() { l.Parse(nil, st.SQL, st.Params(), relay.Asked()) }, Timed: true, Once: true})
+	err := s.link.statements.Try(st.SQL, st.Params(), true)
 	return err != nil && (!sqlerr.IsRefusal(err) || sqlerr.From(err).Class() != "42" && sqlerr.From(err).Class() != "22" || wire.HasCode(err, codeDenied))
 }

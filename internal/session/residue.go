@@ -11,6 +11,8 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry"
+	"github.com/pgcarpool/pgcarpool/internal/session/carry/statements"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/reach"
@@ -26,7 +28,7 @@ import (
 func (s *session) useOf(v *plain.Verdict) residue.Use {
 	w := &s.link.work
 	u := residue.Use{
-		Client: &s.history, Statement: v, May: reach.KindsOf(v), Adjusts: adjusts(v) || len(v.Schemas) > 0, Adjusted: w.adjusted || len(w.reach.Schemas) > 0,
+		Client: &s.history, Statement: v, May: reach.KindsOf(v), Adjusts: statements.Adjusts(v) || len(v.Schemas) > 0, Adjusted: w.statements.Adjusted || len(w.reach.Schemas) > 0,
 		Profile: residue.Profile{Planning: s.env.Shaping, Parsing: s.env.Parsing}, Settings: s.env.Settings,
 		Now: plain.Now(), Admitted: max(w.admittedAt, s.leasedAt), LastDDL: s.catalog.LastChange(),
 	}
@@ -49,7 +51,7 @@ func (s *session) rolesFor(v *plain.Verdict) []string {
 	if user == "" {
 		role = cmp.Or(role, s.link.defaults.Role)
 	}
-	if role == "" || role == noRole || role == settings.Unset {
+	if role == "" || role == carry.NoRole || role == settings.Unset {
 		role = cmp.Or(user, settings.RoleValue(s.client.Login.Defaults.Role(), s.client.Login.User))
 	}
 	return append([]string{role}, v.Roles...)
@@ -63,7 +65,7 @@ func (s *session) suits(ctx context.Context, held *pool.Lease, n need) bool {
 	}
 	r := residue.Request{
 		Use: s.useOf(first), Begun: s.txn.Deferred(), Opens: n.first != nil && s.summaryOf(n.first).Opens,
-		HadTemporary: s.hadTemporary, TempBuffers: b.HadTemporary && s.needsTempBuffers(n.first),
+		HadTemporary: s.statements.HadTemporary, TempBuffers: b.HadTemporary && s.needsTempBuffers(n.first),
 	}
 	if definitions, since, mayReachNew := b.Doubts(&r); len(definitions) > 0 && !s.areUnchanged(definitions, since, mayReachNew) {
 		b.Spoil(residue.Redefined)
@@ -101,19 +103,19 @@ func (s *session) areUnchanged(definitions []*plain.Verdict, since plain.Moment,
 
 // askAboutCode comes ahead of mayRun, and asks what that needs to know of compiled code.
 func (s *session) askAboutCode(text *classify.Summary, v *plain.Verdict) error {
-	if len(v.Rights)+len(v.Declares) == 0 || s.txn.Failed() || text.Early && !s.mayRunApart() { // a query would take the snapshot
+	if len(v.Rights)+len(v.Declares) == 0 || s.txn.Failed() || text.Early && !s.link.statements.MayRunApart() { // a query would take the snapshot
 		return nil
 	}
 	s.link.work.admittedAt = plain.Now()
 	b, u := &s.link.residue, s.useOf(v)
 	if names := b.MayBeHidden(&u); len(names) > 0 {
-		rows, err := s.link.Ask(relay.Query{SQL: fmt.Sprintf(residue.TemporaryTypesSQL, sqltext.TextArray(names)), Place: relay.Ahead(s.mayRunApart())})
+		rows, err := s.link.Ask(relay.Query{SQL: fmt.Sprintf(residue.TemporaryTypesSQL, sqltext.TextArray(names)), Place: relay.Ahead(s.link.statements.MayRunApart())})
 		if b.NoteMade(slices.Concat(rows...)); err != nil {
 			return err
 		}
 	}
 	if q := b.Question(&u, false); q != nil && (v.Kinds.Has(plain.KeepsRight) || b.Objection(&u) != residue.None) {
-		rows, err := s.link.Ask(relay.Query{SQL: q.SQL(), Place: relay.Ahead(s.mayRunApart())})
+		rows, err := s.link.Ask(relay.Query{SQL: q.SQL(), Place: relay.Ahead(s.link.statements.MayRunApart())})
 		b.Answer(q, rows)
 		return err
 	}
@@ -157,12 +159,7 @@ func (s *session) dropOthersPlans() {
 func (s *session) distrustPlans() {
 	s.merger.DiscardPlans()
 	s.history.DiscardPlans(plain.Now())
-	for _, st := range s.statements.Named {
-		st.Kept, st.Beside = 0, nil
-	}
-	if st := s.statements.Get(nil); st != nil {
-		st.Kept, st.Beside = 0, nil
-	}
+	s.statements.DiscardPlans()
 }
 
 // loadLibraries is for an idle backend. Validating a function in C loads its file, and unlike LOAD needs no superuser.

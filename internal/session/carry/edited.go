@@ -39,6 +39,13 @@ func (e *Edited) Add(sql string) {
 	e.length += e.count([]byte(sql))
 }
 
+// AddStatement adds a query ahead of the text's statement that starts at head, and is at that index among them.
+func (e *Edited) AddStatement(head, index int, sql string) {
+	e.CopyTo(head)
+	e.Add(sql + ";")
+	e.Refreshes = append(e.Refreshes, index)
+}
+
 // Trace takes the end of what has been added, which the client had at an offset of an earlier text.
 func (e *Edited) Trace(tail string, offset int) {
 	length := e.count([]byte(tail))

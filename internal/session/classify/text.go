@@ -23,6 +23,9 @@ func UnqualifiedNames(sql []byte, d sqltext.Dialect) (names []string) {
 var (
 	givesName      = regexp.MustCompile(`(?i)\b(create|rename|do|call)\b|\binto\s+(temp|local|global|pg_temp)`)
 	givesUnspelled = regexp.MustCompile(`(?i)\b(rename|view|sequence|serial|identity|pg_temp)\b`)
+	repeats        = regexp.MustCompile(`(?i)\b(from|using)\b`)
+	readsPages     = regexp.MustCompile(`(?i)\b(alter|create|truncate|setval|pg_sequences|pg_sequence_last_value)\b`)
+	dropsDrawn     = regexp.MustCompile(`(?is)\b(insert|merge|copy|nextval)\b.*?;\s*(drop|rollback|abort|commit|end|alter\b[^;]*\bdrop)\b`)
 	returning      = regexp.MustCompile(`(?i)\breturning\b`)
 )
 
@@ -34,6 +37,32 @@ func MayGiveUnspelledName(sql []byte) bool { return givesUnspelled.Match(sql) }
 
 // MayReturn reports whether a write may have a RETURNING clause.
 func MayReturn(sql []byte) bool { return returning.Match(sql) }
+
+// MayRepeat reports whether a text may run a call many times.
+func MayRepeat(sql []byte) bool { return repeats.Match(sql) }
+
+// FirstPageRead returns the offset from which a text may read a sequence's page and draw nothing, or -1.
+func FirstPageRead(sql []byte) int {
+	if at := readsPages.FindIndex(sql); at != nil {
+		return at[0]
+	}
+	return -1
+}
+
+// DropBehindDraw returns the offset at which a text may have drawn, and then dropped the sequence or undone its making.
+// If it cannot, that is its length.
+func DropBehindDraw(sql []byte) int {
+	if at := dropsDrawn.FindIndex(sql); at != nil {
+		return at[1]
+	}
+	return len(sql)
+}
+
+// StartsWith reports whether a text's first token is a keyword.
+func StartsWith(sql []byte, d sqltext.Dialect, keyword string) bool {
+	c := newCursor(sql, d)
+	return c.is(keyword)
+}
 
 // listingWords are all that a query of the prepared statements' names may have, beside constants and punctuation.
 var listingWords = []string{

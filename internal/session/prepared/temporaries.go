@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 )
 
@@ -101,7 +102,7 @@ SELECT name, ` + permanentSQL + ` FROM (SELECT (pg_catalog.parse_ident(o.name))[
 WHERE refobjid OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema() AND o.name IS NOT NULL
 AND refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass::pg_catalog.oid) objects (name)`
 
-// PermanentSQL returns a query of those names in an array that a permanent relation or type has.
-func PermanentSQL(array string) string {
-	return "SELECT name FROM pg_catalog.unnest(" + array + ") names (name) WHERE " + permanentSQL
+// PermanentSQL returns a query of those names that a permanent relation or type has.
+func PermanentSQL(names []string) string {
+	return "SELECT name FROM pg_catalog.unnest(" + sqltext.TextArray(names) + ") names (name) WHERE " + permanentSQL
 }
