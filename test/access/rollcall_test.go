@@ -120,3 +120,19 @@ func TestUserInUpstreamMayOnlyNameThePrimary(t *testing.T) {
 	expect(t, "ready", proxy.Ready(), true)
 	expectLogin(t, "the console afterwards", own, "42501")
 }
+
+// A crash looks the same as a restored snapshot. Only the standby can show that nothing is lost, in time for a client that has just written.
+func TestCrashEndsNoClientWhoseCommitsTheSynchronousStandbyShows(t *testing.T) {
+	eachSite(t, func(t *testing.T, s site) {
+		standby := startStandby(t, s)
+		synchronous.prepare(t, s)
+		proxy := harness.StartProxy(t, hostsURL(s.Addr, standby.Addr))
+		c := s.app.Via(proxy.Addr).Dial(t)
+		expect(t, "the insert", value(c, insert), "app")
+		harness.Must(t, s.Crash())
+		awaitSearches(t, proxy)
+		harness.Must(t, s.Restart(t.Context()))
+		proxy.AwaitReady(t)
+		expect(t, "its rows", value(c, "SELECT count(*) FROM t"), "1")
+	})
+}
