@@ -1,5 +1,7 @@
 # What a node knows of the primary when it starts
 
+The [roll call](roll-call.md) has replaced this design.
+
 **Problem.** A node starts, one listed host takes writes, and another does not answer. The first may be the primary beside a dead standby, or an old primary beside its stopped successor.
 A promotion leaves no trace on the old server, so no query tells the two apart.
 

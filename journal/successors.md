@@ -1,5 +1,7 @@
 # Which server may follow the primary
 
+The [roll call](roll-call.md) has replaced the first of these rules.
+
 **Problem.** Any writable host would do unless its timeline was lower, and clients stayed unless a health check had seen what was lost. Six cases lost rows or hid a loss.
 
 ## The same timeline at another address

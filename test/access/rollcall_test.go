@@ -136,3 +136,27 @@ func TestCrashEndsNoClientWhoseCommitsTheSynchronousStandbyShows(t *testing.T) {
 		expect(t, "its rows", value(c, "SELECT count(*) FROM t"), "1")
 	})
 }
+
+// The primary runs on unfenced, which no node can rule out. But one that has been away asks the other hosts before it goes on.
+func TestNodeThatWasCutOffLooksRoundBeforeItGoesOn(t *testing.T) {
+	s := oneSite(t)
+	standby := startStandby(t, s)
+	link, _ := startRelay(t, s)
+	other, _ := startRelay(t, s)
+	other.SetTarget(standby.Addr)
+	proxy := harness.StartProxy(t, hostsURL(link.Addr(), other.Addr()), "--park-timeout=5s", "--backend-wait=5s")
+	c := s.app.Via(proxy.Addr).Dial(t)
+	link.SetTarget(harness.FreeAddr(t))
+	other.SetTarget(harness.FreeAddr(t))
+	link.CutAll()
+	awaitUnready(t, proxy)
+	harness.Must(t, standby.Promote(t.Context()))
+	expect(t, "an insert meanwhile", c.Query(insert).Code(), "53000")
+
+	harness.Must(t, c.Send(harness.Query(insert)))
+	other.SetTarget(standby.Addr)
+	link.SetTarget(s.Addr)
+	if c.Receive(); s.admin.Value(t, "SELECT count(*) FROM t") != "0" {
+		t.Error("the old primary has got a row")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -58,7 +59,8 @@ func (u *Upstream) dialOnce(ctx context.Context, r *roll) (*backend.Conn, error)
 	own, first := r.by.kind == backend.Own, &r.answers[0]
 	if first.Address == r.primary && (!own || !u.silent.Load()) { // one that has been silent so long gets no head start
 		*first = u.visit(ctx, r.primary, r.by)
-		if first.conn != nil && u.admit(*first) || isUnanswered(first.err) || backend.IsLoginRefusal(first.err) && !own {
+		away := own && time.Since(u.Memory().Alive) > 2*scoutInterval && u.chooses() // so the node has not watched the other hosts either
+		if first.conn != nil && !away && u.admit(*first) || isUnanswered(first.err) || backend.IsLoginRefusal(first.err) && !own {
 			return first.conn, first.err
 		}
 	}

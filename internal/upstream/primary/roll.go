@@ -71,7 +71,7 @@ func (r *roll) ask(ctx context.Context, chosen func(answer) bool) {
 	}
 	for hurried := false; pending > 0; pending-- {
 		switch choice := r.choose(ctx); {
-		case choice.Again, choice.Evidence == Unchanged:
+		case choice.Again, choice.Evidence != "" && r.u.Follows():
 			stop()
 		case choice.Evidence != "" && !hurried:
 			hurried = true

@@ -147,7 +147,7 @@ type questions struct {
 
 func (q *questions) ask(sql string, columns int) (row []string) {
 	if q.err == nil {
-		row, q.err = q.conn.ReadRow(sql, columns)
+		row, q.err = q.conn.ReadRow("SET LOCAL exit_on_error = off; "+sql, columns)
 	}
 	return row
 }

@@ -1,0 +1,67 @@
+# The primary: call the roll
+
+**Problem.** A node guessed which server was the primary, from timelines, the dates of promotions, seals of empty transactions and a [list on disk](primary-on-disk.md).
+Three callers picked one, each by its own rules, and each fix added a guess. Three cases of loss stayed open. A script that stops, promotes and rebuilds three real servers by lot
+(`test/known/timed/loss-drawn-failovers-never-confirm-on-a-replaced-primary.py`) made 66b5a6c3 confirm a row on the wrong one in 13 of 16 runs of 40 steps.
+
+A promotion leaves no trace on the old primary. libpq asks a server only whether it takes writes, and trusts others to fence. With no lock service to ask, silence has to count against a server.
+
+## What was built
+
+One pure function, `Choose`, takes the node's memory and a report of each host. [backends.md](../docs/backends.md#finding-the-primary) has its rules.
+Dates of promotions, seals, the wait for recoveries, both lists on disk and the need for `pg_monitor` are gone.
+
+| The same 16 seeds, one node, PostgreSQL 18, a busy machine | Runs with a row on the wrong server | Steps of 640 after which a row was confirmed |
+|---|---|---|
+| 66b5a6c3 | 13 | Not comparable, since a run stops at its first wrong row |
+| The roll call, and nobody answers it | 0 | 115 |
+| The roll call, and an operator who sends `USE` when asked (156 times) | 0 | 438 |
+
+That is the price: these runs nearly always have a host down, or two that take writes, and have no second node. A lone node, or a primary, that restarts beside a dead host needs the operator or `upstream-fenced`. A listed drill stops all writes.
+
+## A peer's word
+
+| Option | Outcome |
+|---|---|
+| No witnesses | The first trial. Each new pod beside a dead standby needs a person |
+| Ask peers on their client port, as for cancels | Rejected on paper. It needs a shared secret and a new message, the addresses come from the database anyway, and an answer can be stale on arrival |
+| A mark in the `application_name` of the census | It has one of its 63 bytes left |
+| **An advisory lock on the primary, keyed by the list of hosts** | Chosen. It ends with that server's run and with the node's backend. The server tells which role holds it. Another list is another key |
+
+[The earlier objection](primary-on-disk.md) was that a node would meet only peers that had erred too. It fell once no node takes a server without evidence. A node that has its primary only by `upstream-fenced`,
+or has been given further hosts by a reload, holds the lock only once those have answered.
+
+## What the model found
+
+`model_test.go` has three servers and three nodes, and a roll call there takes time, so that things happen in the middle of it. It also runs seven versions that each lack a rule, and must catch them all.
+
+| Wrong guess | What happened | Rule now |
+|---|---|---|
+| A host's answer counts if it was asked after the candidate had started | Seed 29: one standby answered, then took over, and the other was promoted for a drill. The node took the drill | The others are asked again once the candidate has answered. That needs no clock, and replaced two special second tries at the old primary |
+| The answers of one roll call show one moment | A failover and a rebuild both fell between two answers | None. The model now assumes that a rebuild takes longer than `connect-timeout` |
+
+Writing down the model's assumptions found two more. A standby that a paused node had seen long ago would have passed for a watched promotion, so a sighting counts for 10 s.
+And a host on a lower timeline is not always an old primary, since without an archive a stale standby draws a number that has been used. So a host is ignored only in the run that was seen beside the working primary.
+
+## A crash looks like a restore
+
+A client stayed connected when the primary came back from a snapshot of a moment before its commit. No query tells that from a crash.
+
+| Option | Outcome |
+|---|---|
+| Each commit reports its place in the log | Costs every request, and misses readers. Not tried |
+| End all clients at each crash | Exact, also for a copy that has been worked on. Ends idle clients for nothing |
+| **End those answered since the last check that the server has,** as at a failover | Chosen |
+
+Its first form ended clients for the errors that they got during the outage, so only replies that show data count now. It also ended 96 to 151 clients in a round of the fault campaign.
+With a sole synchronous standby, what that had received while the primary was down now serves as a later check. Its position afterwards would not do, since it soon has the new run's log.
+What is left is a copy that was worked on beside the running primary, got ahead of it, and crashed. Only a seal could show that.
+
+## A killed node's statement
+
+A backend notices a dead node by `client_connection_check_interval`. Lists of cancel keys on disk covered clients that had raised it, but not for a node with an empty disk. A longer value is now refused, at login and wherever the proof sees it.
+Code that cannot be read can still raise it. Nothing on the server tells such a backend from a direct client's, whose statement commits after its death in the same way.
+
+## Left out
+
+A shared disk that returns to a host which the node has left needs `USE`, even with `upstream-fenced`. It looks the same as a stale copy that has got ahead, and in a trial a false `upstream-fenced` lost rows there.
