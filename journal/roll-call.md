@@ -54,7 +54,8 @@ A client stayed connected when the primary came back from a snapshot of a moment
 | **End those answered since the last check that the server has,** as at a failover | Chosen |
 
 Its first form ended clients for the errors that they got during the outage, so only replies that show data count now. It also ended 96 to 151 clients in a round of the fault campaign.
-With a sole synchronous standby, what that had received while the primary was down now serves as a later check. Its position afterwards would not do, since it soon has the new run's log.
+With a sole synchronous standby, nobody is ended now if the primary has recovered all that this had received while it was down. Its position afterwards would not do, since it soon has the new run's log.
+Treating that reading as one more check still ended 6 clients under the race detector, whose replies had left the node late.
 What is left is a copy that was worked on beside the running primary, got ahead of it, and crashed. Only a seal could show that.
 
 ## A killed node's statement

@@ -13,7 +13,7 @@ import (
 // A server that was restored, or a standby that was promoted without the latest commits, gives out their IDs again, of rows
 // and of objects. Applications and drivers keep those for as long as they are connected, so no client that may have seen one outlives that.
 
-// Moment places an event among the health checks. It rises as each of them or a roll call begins, and is never zero.
+// Moment places an event among the health checks. It rises as each begins, and is never zero.
 type Moment uint64
 
 // always is the moment before all others.
@@ -27,17 +27,17 @@ type milestone struct {
 
 // history follows the primary's commits from one health check to the next.
 type history struct {
-	of      Run
-	tally   tally
-	flushed uint64 // at the latest check
-	rewinds uint64 // how many primaries have lacked what a check had seen
+	of       Run
+	tally    tally
+	flushed  uint64 // at the latest check
+	received uint64 // see noteStandby
+	rewinds  uint64 // how many primaries have lacked what a check had seen
 
 	checks            atomic.Uint64
 	latest, preceding milestone
-	received          milestone // see noteStandby
-	snapshot          string    // at the latest
-	doubt             Moment    // see TakeDoubt
-	unmeasured        bool      // that doubt is only for want of a position
+	snapshot          string // at the latest
+	doubt             Moment // see TakeDoubt
+	unmeasured        bool   // that doubt is only for want of a position
 }
 
 // progressSQL also says whether no transaction that has written is still open, as one is that waits for a standby.
@@ -82,7 +82,7 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 	}
 	p.Confirmed, p.Alive = p.Position, time.Now()
 	h.of, h.flushed, h.snapshot, h.tally = next.Run, 0, "", tally{}
-	h.received, h.preceding, h.latest = milestone{}, milestone{}, milestone{next.Resumed.LSN, h.nextMoment()}
+	h.received, h.preceding, h.latest = 0, milestone{}, milestone{next.Resumed.LSN, h.nextMoment()}
 	return rewound
 }
 
@@ -97,14 +97,16 @@ func (h *history) lostSince(p Progress, seen Sighting, next answer, soleStandby 
 		return always
 	case promoted && soleStandby && next.Born.Before(p.Alive):
 		return 0
+	case next.Place == h.of.Place && next.Born.After(p.Alive) && 0 < h.received && h.received <= next.Resumed.LSN:
+		return 0
 	case next.Resumed.Clean && h.latest.lsn != 0 && h.latest.lsn <= next.Resumed.LSN: // it was shut down, with all that it had
 		return 0
 	}
 	// Nothing tells a crash from the restore of a snapshot that was taken a moment before it.
 	since := always
-	for _, m := range []milestone{h.preceding, h.latest, h.received} {
+	for _, m := range []milestone{h.preceding, h.latest} {
 		if m.lsn != 0 && m.lsn <= next.Resumed.LSN {
-			since = max(since, m.before)
+			since = m.before
 		}
 	}
 	return since
@@ -116,17 +118,17 @@ func (u *Upstream) hasSoleStandby() bool {
 	return mark != nil && mark.Standby && !mark.Several && len(u.Hosts()) <= 2
 }
 
-// noteStandby makes a milestone of what such a standby has received, if it has run since before the primary's last check.
+// noteStandby notes how much such a standby has received since the primary failed, if it has run since before that.
 // A reading from while the primary was down is kept in place of one that may include its next run's log.
-func (u *Upstream) noteStandby(reports []Report, asked Moment) {
+func (u *Upstream) noteStandby(reports []Report) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	h, m := &u.history, u.memory
 	restarted := slices.ContainsFunc(reports, func(r Report) bool { return r.State == Writable && r.Started != m.Started })
 	for _, r := range reports {
 		follows := r.State == Standby && r.System == m.System && r.Born.Before(m.Alive) && 0 < m.LSN && m.LSN <= r.LSN
-		if follows && u.hasSoleStandby() && asked > h.received.before && (!restarted || h.received.before < h.latest.before) {
-			h.received = milestone{r.LSN, asked}
+		if follows && u.hasSoleStandby() && (!restarted || h.received == 0) {
+			h.received = r.LSN
 		}
 	}
 }
@@ -172,7 +174,7 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if h := &u.history; q.err == nil && c.Generation == u.Generation() && moment > h.latest.before {
-		u.memory.Alive = began
+		u.memory.Alive, h.received = began, 0
 		h.advance(&u.memory.Position, now, row[2] == "t" && row[3] != h.snapshot)
 		h.pass(milestone{now.LSN, moment}, row[3])
 	}

@@ -21,7 +21,6 @@ type roll struct {
 	orders     Orders
 	generation uint64 // when it began
 	primary    string // likewise
-	moment     Moment // when it first asked all hosts
 	early      bool   // the primary has not had connect-timeout to answer
 	answers    []answer
 }
@@ -44,7 +43,6 @@ func (r *roll) close() {
 
 // call asks the hosts that have not been asked, and then all but the candidate again, if Choose wants that.
 func (r *roll) call(ctx context.Context) {
-	r.moment = r.u.history.nextMoment()
 	r.ask(ctx, func(a answer) bool { return a.State == Unasked })
 	if choice := r.choose(ctx); choice.Again {
 		r.ask(ctx, func(a answer) bool { return a.Address != choice.Candidate })
@@ -134,7 +132,7 @@ func (r *roll) conclude(ctx context.Context) (*backend.Conn, error) {
 		return r.takeBackend(errOvertaken)
 	}
 	was, choice := u.Memory(), r.choose(ctx)
-	u.noteStandby(r.reports(), r.moment)
+	u.noteStandby(r.reports())
 	if choice.Objection != nil && r.by.kind == backend.Own {
 		u.candidate.Store(&choice.Candidate)
 	}
