@@ -159,8 +159,8 @@ func (s *session) beforeCommit() error {
 	if !l.nothingCommits() || !s.m.barrier.StandbyAway(l.Conn) || !l.risk(false).LocksWouldTell() {
 		return nil
 	}
-	if err := s.catchUp(); err != nil || s.txn.Skipping() {
-		return err
+	if err := l.CatchUp(); err != nil {
+		return relay.IgnoreSkip(err)
 	}
 	l.work.commits.NoteLocks(func() bool { return s.m.barrier.OnlyReads(s.signals.Context(), l.Conn) })
 	return s.link.Hear()

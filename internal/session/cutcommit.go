@@ -26,7 +26,7 @@ func (s *session) cutCommit() bool {
 
 // forwardCutCommit ends such a Query, whose other statements have been queued.
 func (s *session) forwardCutCommit() error {
-	if err := s.exchange(); err != nil {
+	if err := s.link.Exchange(); err != nil {
 		return err
 	} else if !s.txn.Open() || s.link.work.flight.Stop != flight.Unstopped {
 		return s.conclude()

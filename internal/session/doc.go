@@ -13,12 +13,7 @@
 //  2. A proof counts only once the check behind the transaction has passed (check.go). The last reply waits for that.
 //  3. A backend returns to the pool only with the server's confirmation of that check or of a scrub, and with no cancel on
 //     its way. What the server can list is read back first (save.go, scrub.go).
-//  4. A plan serves only the client that has made it (plans.go, kept.go, compiled.go).
+//  4. A plan serves only the client that has made it (residue.go).
 //
-// The relay is half duplex. Every message sent to a backend is queued as an op, and package pipeline tells when the
-// server has no more to say. The session writes a bounded run of messages to an idle server, reads until the queue is
-// empty, and only then reads the client again. Neither side can therefore block the other, nothing is buffered without
-// bound, and no second goroutine is woken. A goroutine for each direction is the obvious design, but costs a hand-off
-// or a lock on every message. Only COPY FROM and a long pause inside a transaction need both sockets watched, and
-// borrow a goroutine for as long as they last.
+// A backend's socket and the node's own queries belong to package relay, and what a client may be sent to package output.
 package session

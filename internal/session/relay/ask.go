@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -29,6 +30,7 @@ type Query struct {
 	Insist   bool // it is repeated after a cancel even in a transaction, as a ROLLBACK can be
 
 	// Limit is how long the server has to answer before the backend is closed. Zero stands for DefaultLimit.
+	// There is none while a client's statement is under way or about to be, since that may wait for the same locks.
 	Limit time.Duration
 }
 
@@ -114,14 +116,14 @@ func (l *Line) insist(q *Query) (rows [][]string, err error) {
 }
 
 func (l *Line) try(q *Query, alone bool) ([][]string, error) {
-	limited := q.Limit != Forever && !slices.ContainsFunc(l.Ops.Pending(), func(o Op) bool { return !o.Hidden })
+	limited := q.Limit != Forever && q.Place == Between && !slices.ContainsFunc(l.Ops.Pending(), func(o Op) bool { return !o.Hidden })
 	if limited {
-		l.arm(q.Limit)
+		l.watchdog.start(cmp.Or(q.Limit, DefaultLimit), l.Conn)
 	}
 	l.queue(q, alone && !q.Verbatim)
 	l.Answer = Answer{}
 	err := l.Exchange()
-	if limited && !l.limit.Stop() {
+	if limited && l.watchdog.stop() {
 		l.Broken, err = errSilent, ErrLost
 	}
 	rows, failure := l.Answer.Rows, l.Answer.Err
@@ -132,17 +134,6 @@ func (l *Line) try(q *Query, alone bool) ([][]string, error) {
 		return nil, failure
 	}
 	return rows, nil
-}
-
-func (l *Line) arm(limit time.Duration) {
-	if limit == 0 {
-		limit = DefaultLimit
-	}
-	if l.limit == nil {
-		l.limit = time.AfterFunc(limit, l.Conn.Close)
-	} else {
-		l.limit.Reset(limit)
-	}
 }
 
 const untimed = "SET LOCAL statement_timeout = 0;"

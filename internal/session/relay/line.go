@@ -2,6 +2,13 @@
 // the node's own messages among the client's.
 //
 // Ask is the one way to put a query of the node's own and wait for its answer.
+//
+// A line is half duplex. Every message sent to a backend is queued as an op, and package pipeline tells when the
+// server has no more to say. The session writes a bounded run of messages to an idle server, reads until the queue is
+// empty, and only then reads the client again. Neither side can therefore block the other, nothing is buffered without
+// bound, and no second goroutine is woken. A goroutine for each direction is the obvious design, but costs a hand-off
+// or a lock on every message. Only COPY FROM and a long pause inside a transaction need both sockets watched, and
+// borrow a goroutine for as long as they last.
 package relay
 
 import (
@@ -51,8 +58,8 @@ type Line struct {
 	ParsedOwn bool // the node has queued a Parse of its own since the client's last Execute
 	CaughtUp  bool // the backend has answered part of the request, and was then idle
 
-	names []byte      // backs the ops' names
-	limit *time.Timer // closes Conn
+	names    []byte // backs the ops' names
+	watchdog watchdog
 }
 
 // Client is the side of whoever has the backend.

@@ -167,8 +167,8 @@ func (t *Taking) unlistedWhere(names []string, condition string) ([]string, erro
 	if len(names) == 0 {
 		return nil, nil
 	}
-	rows, err := ask(t.Line, `SET LOCAL statement_timeout = 0; SELECT n FROM pg_catalog.unnest(`+sqltext.TextArray(slices.Compact(slices.Sorted(slices.Values(names))))+`) n
-WHERE CASE WHEN 'NO_SHOW_ALL' OPERATOR(pg_catalog.=) ANY (pg_catalog.pg_settings_get_flags(n)) THEN `+condition+` END`)
+	rows, err := t.Line.Ask(relay.Query{SQL: `SELECT n FROM pg_catalog.unnest(` + sqltext.TextArray(slices.Compact(slices.Sorted(slices.Values(names)))) + `) n
+WHERE CASE WHEN 'NO_SHOW_ALL' OPERATOR(pg_catalog.=) ANY (pg_catalog.pg_settings_get_flags(n)) THEN ` + condition + ` END`})
 	return slices.Concat(rows...), err
 }
 
