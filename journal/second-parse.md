@@ -28,6 +28,8 @@ The first three errors name the routine `RevalidateCachedQuery`, by which driver
 - A trial took the temporary names from the proof, and compared them with the time of the Parse. It missed a rename, a path that starts with `pg_temp` and dynamic SQL, and it would refuse
   a statement for a column that has a temporary table's name. The server's list has none of these faults. Only an `EXECUTE` in the very Query that makes the object rests on the proof, and is refused in doubt.
 - Writing the old time into the text would need no pin and no error. But directly the time is renewed at each `ANALYZE`, and this one never would be.
+- A write with `'now'` was at first refused at any use. But most drivers send Parse and Bind apart, so preparing again never helped: a model that tried to break the gate saw 17 of 20 clients fail for good.
+  Now a prompt first use runs.
 - Refusing a *query* with `'now'` failed 23 of 30 clients of `wrong-clients-that-prepare-an-untyped-now-are-ended-past-the-pin-cap` in that trial. It is still read anew.
 
 **Cost.** Nothing for a client without temporary objects or clock words. Otherwise one query after each statement that may change those objects, if a named statement follows,

@@ -187,11 +187,19 @@ func (c *Carrier) DoubtTemporaries() {
 const sameDaySQL = `SELECT WHERE pg_catalog.date_eq(pg_catalog.timezone(%[1]s, pg_catalog.now())::pg_catalog.date,
 pg_catalog.timezone(%[1]s, pg_catalog.timestamptz_mi_interval(pg_catalog.clock_timestamp(), '%.6[2]f s'))::pg_catalog.date)`
 
+// firstUse is how soon after its Parse a statement's first use counts as part of that. Drivers send the two apart,
+// so otherwise it would not help to prepare again.
+const firstUse = 5 * time.Second
+
 // passedTime looks for a clock word that a new copy would read as another time. A query gets a later 'now', as it does
 // directly after each ANALYZE: drivers keep such statements, and most would fail at each use.
 func (c *Carrier) passedTime(name []byte, st *prepared.Statement) (why string, err error) {
 	reused := len(name) == 0 && st.Bound && st.Summary.Strings // an unnamed one is never tried, and never pins
 	if st.Freeze == prepared.NoTime && !reused || c.client.IsNew(st) || st.Freeze != prepared.Spent && c.Has(name, st, prepared.Ready) {
+		return "", nil
+	}
+	age := time.Duration(plain.Now() - st.Began)
+	if !st.Bound && time.Duration(plain.Now()-st.At) < firstUse {
 		return "", nil
 	}
 	literals := classify.ClockLiterals(st.SQL, c.dialect())
@@ -203,7 +211,6 @@ func (c *Carrier) passedTime(name []byte, st *prepared.Statement) (why string, e
 		return "", nil
 	}
 	zone, _ := st.Parsing.Get("TimeZone")
-	age := time.Duration(plain.Now() - st.Began)
 	rows, err := c.ask(fmt.Sprintf(sameDaySQL, sqltext.QuoteLiteral(zone)+"::pg_catalog.text", age.Seconds()), c.MayRunApart())
 	if err != nil || len(rows) > 0 {
 		return "", err

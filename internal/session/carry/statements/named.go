@@ -104,6 +104,7 @@ func (c *Carrier) lendExecuted(text Text, execute *classify.Command, st *prepare
 	if err := c.guardExecute(text, execute, st); err != nil {
 		return false, err
 	}
+	st.Bound = true
 	ahead = execute.Index > 0 && !c.Has(name, st, prepared.Ready)
 	if ahead && !all && c.preparesInText(text, st) {
 		if done, err := c.prepareInText(text, execute, st); done || err != nil {

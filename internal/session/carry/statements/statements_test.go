@@ -199,6 +199,8 @@ func TestClockWordWithoutAPin(t *testing.T) {
 		if frozen, err := r.carrier.Take(func() bool { return false }); frozen || err != nil {
 			t.Fatal(c.sql, frozen, err)
 		}
+		r.move()
+		r.expect("the first use of "+c.sql, r.end(r.queueBind("s")), "")
 		if r.move(); c.sameDay {
 			r.Rows["date_eq"] = [][]string{{}}
 		}
