@@ -14,3 +14,5 @@ An empty statement under the name is listed with the wrong text, and a function'
 and keeping that would pin every client that prepares.
 
 **Test.** The last script of test/sessions/testdata/broken.txt.
+
+The `WITH` query has since [given way](../second-parse.md#which-imitations-went) to an empty stand-in and a clear error.

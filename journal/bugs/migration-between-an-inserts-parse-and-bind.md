@@ -22,7 +22,7 @@ A wrong guess on the way: that leaving the Parse to the server was enough. The s
 
 Not built: one transaction for each table that holds its lock for all clients in between. The migration would queue behind that, and those clients' flushes behind the migration.
 
-**Fix.** If the result has only gained columns at its end, and nothing has run since the Parse, the insert runs with the described columns in place of its star (`session/widened.go`).
+**Fix.** If the result has only gained columns at its end, and nothing has run since the Parse, the insert runs with the described columns in place of its star (`columns.go`).
 The reply and the stored row are then those of an insert that came first. Nothing is done until the results differ, so other inserts pay nothing.
 
 **Left.** A returned column that is dropped, renamed or given another type. The value that the client was promised no longer exists. The insert fails before it runs, and can be sent again.

@@ -16,7 +16,7 @@ Clients that get the pin no longer merge.
 **Undone.** At first such a `'now'` had to have a pin. The need shows only afterwards, so past the cap its session ended. A model testing that lost clients so, and all pins,
 to `WHERE expires > 'now'` (`wrong-clients-that-prepare-an-untyped-now-are-ended-past-the-pin-cap`). That is worse than a later time, which the server gives too after `ANALYZE`.
 
-**Still open.** `wrong-prepared-today-is-read-anew-while-pins-are-scarce`, which therefore holds for an untyped `'now'` as well. [A pin for each](prepared-literals-are-read-again.md) refused idle clients for nothing, and a date that is written into the text would outlive the `ANALYZE` that renews it directly.
+**Left then,** and [since refused](../second-parse.md). `wrong-prepared-today-is-read-anew-while-pins-are-scarce`, which therefore holds for an untyped `'now'` as well. [A pin for each](prepared-literals-are-read-again.md) refused idle clients for nothing, and a date that is written into the text would outlive the `ANALYZE` that renews it directly.
 Nor does an unnamed statement pin, so it has the time of its Bind: it lasts until its client's next one, which an idle client never sends.
 
 **Test.** The first script of test/sessions/testdata/reparsed.txt.

@@ -1,6 +1,7 @@
 package sessions
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -171,5 +172,26 @@ func TestPreparedNowTakesItsPinFirst(t *testing.T) {
 		holder.MustQuery(t, "DEALLOCATE s")
 		c.MustQuery(t, "PREPARE s AS SELECT 'now'::timestamptz < now()")
 		expectValues(t, c, "EXECUTE s", "t")
+	})
+}
+
+// The node must parse a statement to list more than its name. A migration that has its table costs a wait, and no error.
+func TestListingWaitsForAStatementsTable(t *testing.T) {
+	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
+		c, migration := s.proxied.Dial(t), s.behind.Dial(t)
+		c.Do(parseMessages(t, "P s TABLE keyless | S"))
+		migration.MustQuery(t, "BEGIN; LOCK keyless")
+		if got := c.Query("SELECT name FROM pg_prepared_statements"); !slices.Equal(got.Rows(), []string{"s"}) {
+			t.Errorf("the names are:\n%v", got)
+		}
+		listed := make(chan harness.Transcript)
+		go func() { listed <- c.Query("SELECT statement FROM pg_prepared_statements") }()
+		harness.Eventually(t, "the listing to wait", func() bool {
+			return s.behind.Value(t, "SELECT count(*) FROM pg_locks l JOIN pg_database d ON d.oid = database WHERE NOT granted AND datname = current_database() AND waitstart < now() - interval '20 ms'") == "1"
+		})
+		migration.MustQuery(t, "COMMIT")
+		if got := <-listed; !slices.Equal(got.Rows(), []string{"TABLE keyless"}) {
+			t.Errorf("the texts are:\n%v", got)
+		}
 	})
 }

@@ -49,7 +49,7 @@ func (c *Carrier) GiveFor(text Text, admit Admit) error {
 			return err
 		}
 	}
-	if summary.Has(classify.Prepare) && !text.Early {
+	if summary.Has(classify.Prepare) && !text.Early && !unrecovered {
 		if err := c.readTemporaries(); err != nil {
 			return err
 		}
