@@ -35,9 +35,9 @@ func (s *replySize) streams() bool {
 // hasGrown reports whether its form's replies have become huge since a row parked.
 func (r *row) hasGrown() bool { return r.reply.loud.Load() && !r.measures }
 
-// maxHeldReplies is how many bytes of one form's huge results of units may wait for their clients to read them. Beyond that, its units stream theirs.
+// MaxHeldReplies is how many bytes of one form's huge results of units may wait for their clients to read them. Beyond that, its units stream theirs.
 // While all forms together have over maxAllHeld, each may have half as much.
-const maxHeldReplies, maxAllHeld = 8 << 20, 32 << 20
+const MaxHeldReplies, maxAllHeld = 8 << 20, 32 << 20
 
 // So few units over maxUnitReplies fit a batch that they always do. Copying their results would outrun the collector.
 const maxUnitReplies = 256 << 10
@@ -61,7 +61,7 @@ func (r *row) noteBacklog() {
 		return
 	}
 	own, all := r.heldFor.held.Load(), r.waiter.engine.held.Load()
-	if r.held > maxUnitReplies || own > maxHeldReplies || all > maxAllHeld && own > maxHeldReplies/2 {
+	if r.held > maxUnitReplies || own > MaxHeldReplies || all > maxAllHeld && own > MaxHeldReplies/2 {
 		r.reply.noteHuge()
 	}
 }

@@ -12,7 +12,7 @@ func TestWideUnitsStreamOnlyBehindABacklog(t *testing.T) {
 		c.row.giveBack()
 		return c
 	}
-	for range maxHeldReplies / size {
+	for range MaxHeldReplies / size {
 		commit().Answered()
 		commit()
 	}

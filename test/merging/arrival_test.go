@@ -209,34 +209,50 @@ const codeLate = "40001"
 // Each request is held for over a second. It must be refused, and change nothing, only if a late time could lose a write in silence.
 func TestLateWriteIsRefusedWhereItsTimeDecides(t *testing.T) {
 	const schema = stateSchema + `; CREATE TABLE r (k int, v int, at timestamp(0) DEFAULT now(), UNIQUE (k, at));
-		CREATE TABLE daily (k int, day date DEFAULT now(), UNIQUE (k, day))`
+		CREATE TABLE daily (k int, day date DEFAULT now(), UNIQUE (k, day)); CREATE VIEW shown AS TABLE r;
+		CREATE TABLE visit (k int, at timestamp DEFAULT now(), month text DEFAULT to_char(now(), 'YYYY-MM'), UNIQUE (k, month));
+		CREATE UNIQUE INDEX ON visit (k, (at::date));
+		CREATE FUNCTION report(int) RETURNS void LANGUAGE sql AS 'INSERT INTO r VALUES ($1, -1) ON CONFLICT DO NOTHING'`
 	const skips = " ON CONFLICT DO NOTHING"
 	codes := map[string]string{
-		"INSERT INTO r VALUES (1, -1)" + skips:                                       codeLate,
-		"INSERT INTO r VALUES (2, -1), (3, -1)" + skips:                              codeLate,
-		"INSERT INTO r VALUES (4, -1, DEFAULT)" + skips:                              codeLate,
-		"INSERT INTO r VALUES (5, -1) ON CONFLICT (k, at) DO UPDATE SET v = 1":       codeLate,
-		"INSERT INTO r VALUES (6, -1, date_trunc('second', now()))" + skips:          codeLate,
-		strings.Replace(guarded, "$1, $2", "1, -1", 1):                               codeLate,
-		"UPDATE t SET v = -1, at = now() WHERE k = 1 AND at < now()":                 codeLate,
-		"INSERT INTO r SELECT generate_series(20, 21), -1" + skips:                   codeLate,
-		"WITH w AS (INSERT INTO r VALUES (22, -1)" + skips + ") SELECT":              codeLate,
-		"INSERT INTO t SELECT generate_series(20, 21), 0" + skips:                    "",
-		"INSERT INTO r VALUES (100 + random() * 1e9, 0)":                             "",
-		"INSERT INTO r VALUES (8, 0, '2030-01-01')" + skips:                          "",
-		"INSERT INTO r VALUES (9, 0, date_trunc('hour', now()))" + skips:             "",
-		"INSERT INTO r VALUES (10, 0) ON CONFLICT (k, at) DO UPDATE SET v = r.v + 1": "",
-		"INSERT INTO daily VALUES (1)" + skips:                                       "",
-		strings.Replace(unguarded, "$1, $2", "2, 0", 1):                              "",
-		"UPDATE t SET at = now() WHERE k = 3 AND at < now() - interval '1 minute'":   "",
-		"UPDATE t SET at = now() + interval '1 minute' WHERE k = 4 AND at < now()":   "",
+		"INSERT INTO r VALUES (1, -1)" + skips:                                 codeLate,
+		"INSERT INTO r VALUES (2, -1), (3, -1)" + skips:                        codeLate,
+		"INSERT INTO r VALUES (4, -1, DEFAULT)" + skips:                        codeLate,
+		"INSERT INTO r VALUES (5, -1) ON CONFLICT (k, at) DO UPDATE SET v = 1": codeLate,
+		"INSERT INTO r VALUES (6, -1, date_trunc('second', now()))" + skips:    codeLate,
+		strings.Replace(guarded, "$1, $2", "1, -1", 1):                         codeLate,
+		"UPDATE t SET v = -1, at = now() WHERE k = 1 AND at < now()":           codeLate,
+		"INSERT INTO r SELECT generate_series(20, 21), -1" + skips:             codeLate,
+		"WITH w AS (INSERT INTO r VALUES (22, -1)" + skips + ") SELECT":        codeLate,
+		"INSERT INTO shown VALUES (23, -1)" + skips:                            codeLate,
+		"SELECT report(24)":          codeLate,
+		"EXECUTE reading(25, now())": codeLate,
+		"MERGE INTO t USING (SELECT) n ON k = 1 WHEN MATCHED AND at < now() THEN UPDATE SET v = -1, at = now()": codeLate,
+		"INSERT INTO r SELECT generate_series(26, 27), 0, '2030-01-01'" + skips:                                 "",
+		"INSERT INTO r VALUES (28, 0, current_date)" + skips:                                                    "",
+		"INSERT INTO r VALUES (29, 0, date_bin('5 min', now(), '2000-01-01'))" + skips:                          "",
+		"INSERT INTO visit VALUES (1)" + skips:                                                                  "",
+		"UPDATE t SET at = now() WHERE k = 5 AND at IS NULL AND now() < '2100-01-01'":                           "",
+		"UPDATE t SET at = now() WHERE k = 6 AND at > now()":                                                    "",
+		"INSERT INTO t SELECT generate_series(20, 21), 0" + skips:                                               "",
+		"INSERT INTO r VALUES (100 + random() * 1e9, 0)":                                                        "",
+		"INSERT INTO r VALUES (8, 0, '2030-01-01')" + skips:                                                     "",
+		"INSERT INTO r VALUES (9, 0, date_trunc('hour', now()))" + skips:                                        "",
+		"INSERT INTO r VALUES (10, 0) ON CONFLICT (k, at) DO UPDATE SET v = r.v + 1":                            "",
+		"INSERT INTO daily VALUES (1)" + skips:                                                                  "",
+		strings.Replace(unguarded, "$1, $2", "2, 0", 1):                                                         "",
+		"UPDATE t SET at = now() WHERE k = 3 AND at < now() - interval '1 minute'":                              "",
+		"UPDATE t SET at = now() + interval '1 minute' WHERE k = 4 AND at < now()":                              "",
 	}
 	eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
 		clients, sent := s.crowd(s.proxied(), 2*len(codes)).clients, []string{}
-		for _, client := range clients[len(codes):] {
-			client.MustQuery(t, "BEGIN")
+		for _, client := range clients {
+			client.MustQuery(t, "PREPARE reading AS INSERT INTO r VALUES ($1, -1, $2)"+skips)
 		}
 		resume := s.paused()
+		for _, client := range clients[len(codes):] { // any earlier, a pause would wait for it
+			client.MustQuery(t, "BEGIN")
+		}
 		for sql := range codes {
 			harness.Must(t, clients[len(sent)].Send(harness.Query("BEGIN; SELECT 1; "+sql+"; COMMIT")))
 			harness.Must(t, clients[len(codes)+len(sent)].Send(append(harness.Extended("SELECT 2"), harness.Extended(sql)...)))

@@ -5,12 +5,14 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // Hazard says that a write which gets its time late may be skipped, or beat a newer one, and that no client would get an error.
@@ -35,10 +37,10 @@ const (
 )
 
 var (
-	// longUnit matches those of date_trunc beside which a wait in the node is short.
-	longUnit = regexp.MustCompile(`(?i)^'?(minute|hour|day|week|month|quarter|year)s?'?$`)
+	// longUnit matches those of date_trunc and date_bin beside which a wait in the node is short.
+	longUnit = regexp.MustCompile(`(?i)^'?(\d+ ?)?(min|minute|hour|day|week|month|quarter|year)s?'?$`)
 	// truncation matches a value that is one call, once the time in it is a word.
-	truncation = regexp.MustCompile(`(?i)^(?:pg_catalog ?\. ?)?date_trunc ?\( ?(?:\$(\d+)|('\w+'))[^()]*\)$`)
+	truncation = regexp.MustCompile(`(?i)^(?:pg_catalog ?\. ?)?(?:date_trunc|date_bin) ?\( ?\$(\d+)[^()]*\)$`)
 )
 
 // IsLongUnit reports whether the value of one of a Hazard's Units voids it.
@@ -91,8 +93,9 @@ func (b *builder) keyHazard(key catalog.Key) *Hazard {
 			h.Rest = append(h.Rest, b.paramOf(c.slots[0]))
 		case !c.timed && !b.hashesClock(c):
 			sure = sure && asGiven && !c.fresh && len(c.slots) == 0
-		case c.base.OID == pgtype.DateOID, cut != nil && !c.changed && longUnit.MatchString(cut[2]):
-		case cut != nil && !c.changed && cut[1] != "":
+		case c.base.OID == pgtype.DateOID, !c.changed && plain.IsCoarse(strings.ReplaceAll(c.sql, rowTime, "now()")):
+		case key.Computed != nil && key.Computed.Coarse && key.Computed.MayRead(b.Table, c.Column):
+		case cut != nil && !c.changed:
 			slot, _ := strconv.Atoi(cut[1]) // it is all digits
 			h.Units, h.Running = append(h.Units, b.paramOf(slot-firstSlot)), h.Running || b.runs(c)
 			h.roundAs(c)
@@ -134,7 +137,7 @@ func (b *builder) guardHazard(compared []string) *Hazard {
 	where := *b.Insert.Conflict.Where
 	for _, a := range b.Insert.Conflict.Set {
 		c := b.columns[a.Column]
-		tested := slices.ContainsFunc(where.Columns, func(ref sqltext.ColumnRef) bool { return ref.Name == a.Column })
+		tested := plain.MayTestBelow(where.SQL(slotSQL), a.Column)
 		if c == nil || !c.setToTime || c.base.OID == pgtype.DateOID || !tested || !b.readsTime(where) || computes(where) || computes(a.Value) || c.given != nil && computes(*c.given) {
 			continue
 		}

@@ -1,5 +1,6 @@
 """A function inserts a reading with DO NOTHING, under a key of the device and now() in whole seconds. Three calls come 1.1 s apart while
-transactions have all of the node's backends. Directly all are stored. Through the node they start together, and some are dropped.
+transactions have all of the node's backends. Directly all are stored. Through the node they started together, and some were dropped.
+The node may refuse one instead.
 
 Who meets it: such a key behind a function, in a pause or while all backends are busy.
 Control: the key keeps its microseconds.
