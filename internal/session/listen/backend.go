@@ -56,7 +56,7 @@ func (b *Backend) HearOut(ctx context.Context, c *Client, replaceable func() boo
 	if !b.NeedsMark() {
 		return c.Sync(ctx)
 	}
-	channels, mark := setOf(c.Subscriber.Channels()), relay.NewName()
+	channels, mark := setOf(c.Channels()), relay.NewName()
 	if len(channels) == 0 {
 		return nil
 	}
@@ -80,7 +80,7 @@ const lentAtOnce = 128
 // Lend has an idle backend listen on the client's channels.
 func (b *Backend) Lend(c *Client) error {
 	l := b.Line
-	b.Lent = c.Subscriber.Channels()
+	b.Lent = c.Channels()
 	if lost := c.Lost(); lost != nil {
 		return lost
 	}

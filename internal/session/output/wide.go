@@ -54,7 +54,7 @@ func (q *Queue) StreamReport(length int, handle func(typ byte, start []byte) err
 		found, body, next, _ := wire.Cut(rest)
 		if found == typ && bytes.Equal(body, start) {
 			at := len(out) - len(rest)
-			*q.Pending, q.Request.Noticed = append(out[:at], next...), 0
+			*q.Pending, q.Request.Noticed = slices.Delete(out, at, len(out)-len(next)), 0
 			if err := flushFirst(q.Pending, q.Client, at); err != nil {
 				return err
 			}

@@ -3,7 +3,7 @@ without autocommit. All three COMMITs hang for backend-wait, 30 s by default, an
 Likewise, if three clients hold advisory locks and one sends LISTEN, that succeeds, and its session is ended at once, so that it loses its lock.
 
 Promise: P15, P141, and backends.md: a limited role's "clients share the backends that it gets".
-Cause: session/handover.go, handOver keeps the client's backend while the hub opens the role's feed. The budget keeps a place for that (budget.go,
+Cause: listen.Handover keeps the client's backend while the hub opens the role's feed. The budget keeps a place for that (budget.go,
 class Listen), but nothing keeps one under the role's limit.
 Control: the limit is 4.
 """
