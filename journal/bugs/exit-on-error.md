@@ -13,3 +13,6 @@ A merged row's error still left its session open, so a script went on (`wrong-se
 The login's profile now has the setting, and such a session ends behind that error too. It is not served in the dock.
 
 **Test.** `TestExitOnErrorCostsOnlyTheStatementAtFault` in `test/sessions`, and that case.
+
+**Later.** That error came as an ERROR with a ReadyForQuery ahead of the close, so a client took its connection for usable. It is now FATAL, and nothing
+follows it. See [endings](../endings.md).
