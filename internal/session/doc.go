@@ -16,4 +16,6 @@
 //  4. A plan serves only the client that has made it (residue.go).
 //
 // A backend's socket and the node's own queries belong to package relay, and what a client may be sent to package output.
+// Package txn has where the client is in the protocol, and keeps a block that holds no work (begin.go, chain.go, gate.go).
+// When a request is refused or its backend is lost, package ending decides what the client is told (refusal.go, loss.go, end.go).
 package session
