@@ -44,7 +44,8 @@ and the server compares the two lists in order, without the schemas that are mis
 ## lastval behind unreadable code
 
 Such code may run `DISCARD SEQUENCES`, and [no witness of that works](bugs/hidden-discard-leaves-no-sign.md). So the session forgets the values that it has brought from other backends.
-A lone write still gets them for its own calls, which come before its triggers. The price is 55000 after harmless dynamic SQL, once for a connection, which is then pinned.
+A lone write still gets them for its own calls, which come before its triggers. The price is 55000 after harmless dynamic SQL, once for a connection, which is then pinned: `wrong-currval-fails-behind-a-dynamic-audit-trigger` is open.
+Exempting triggers would end that error, and bring the wrong value back for a trigger that discards.
 A closed catalog is exempt, since all is unreadable there.
 
 ## Which imitations went

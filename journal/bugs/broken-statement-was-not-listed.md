@@ -9,7 +9,7 @@ That shadows each use, so aliases and joins need no parsing. No other query chan
 
 **Found on the way.** Lending such a statement by `PREPARE` left the node's own statement in the list. In a block it also left the node's portal, which failed the transaction with 42P03. Both are now closed.
 
-**Still open** (`wrong-function-misses-a-statement-whose-table-is-gone`). Two ways were built, and neither serves a function or a view. The `WITH` query does not reach into them.
+**Left then** (`wrong-function-misses-a-statement-whose-table-is-gone`). Two ways were built, and neither serves a function or a view. The `WITH` query does not reach into them.
 An empty statement under the name is listed with the wrong text, and a function's `EXECUTE` runs it in place of failing. Only the backend that parsed the statement is exact,
 and keeping that would pin every client that prepares.
 

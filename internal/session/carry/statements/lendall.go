@@ -91,9 +91,9 @@ func (c *Carrier) lendListed(text Text) error {
 // GiveAll comes ahead of the Parse of a statement that SeesAll. Behind that, the locks would stay.
 func (c *Carrier) GiveAll() error { return c.lendAll(false, false) }
 
-// lendAll gives the backend all of the client's statements that still parse. waits says whether it waits for their tables.
+// lendAll gives the backend all of the client's statements that still parse. If they are to be shown, it waits for their tables and rewrites none.
 // If code may run them, it leaves out any whose meaning may have changed.
-func (c *Carrier) lendAll(waits, mayRun bool) error {
+func (c *Carrier) lendAll(shown, mayRun bool) error {
 	l := c.Line
 	if l.Txn.InPipeline() || l.Txn.Skipping() { // after an error, a Sync of the node's own would make the server run what it must skip
 		if err := l.CatchUp(); err != nil {
@@ -112,7 +112,7 @@ func (c *Carrier) lendAll(waits, mayRun bool) error {
 		if c.isLent(name, st) {
 			continue
 		}
-		if err := c.tryToLend(name, st, waits); err != nil {
+		if err := c.tryToLend(name, st, shown); err != nil {
 			return err
 		}
 		if c.client.Copy(st) == prepared.Absent {
@@ -132,13 +132,13 @@ func (c *Carrier) isLent(name classify.Name, st *prepared.Statement) bool {
 		has >= prepared.Unchecked && (st.Source == nil || st.Frozen() || slices.Contains(c.Work.lent, name))
 }
 
-// tryToLend leaves out a statement whose tables are gone, or locked unless it waits.
-func (c *Carrier) tryToLend(name classify.Name, st *prepared.Statement, waits bool) (err error) {
+// tryToLend leaves out a statement whose tables are gone, or locked unless it is to be shown.
+func (c *Carrier) tryToLend(name classify.Name, st *prepared.Statement, shown bool) (err error) {
 	lend := func() error {
-		if !waits {
+		if !shown {
 			c.Line.Run(impatientSQL)
 		}
-		return c.lendAsMade(name, st)
+		return c.lendAsMade(name, st, shown)
 	}
 	switch c.Withdraw(); {
 	case c.MayRunApart():
@@ -146,7 +146,7 @@ func (c *Carrier) tryToLend(name classify.Name, st *prepared.Statement, waits bo
 	case c.inOpenBlock(), c.Flight.Block.Opens():
 		_, err = c.underSavepoint(lend)
 	default:
-		err = c.lendAfterTrial(name, st)
+		err = c.lendAfterTrial(name, st, shown)
 	}
 	return err
 }
@@ -159,15 +159,15 @@ FROM pg_catalog.unnest(%s) t HAVING pg_catalog.bool_or(true)), ' AS ', %s); RAIS
 RAISE triggered_action_exception; EXCEPTION WHEN OTHERS THEN NULL; END`
 
 // lendAfterTrial is for a pipeline's transaction, in which only a block can catch an error.
-func (c *Carrier) lendAfterTrial(name classify.Name, st *prepared.Statement) error {
+func (c *Carrier) lendAfterTrial(name classify.Name, st *prepared.Statement, shown bool) error {
 	summary := c.summary(st)
 	if c.Flight.InBlock(c.Line.Txn) || st.Desc == nil || !summary.Plannable || summary.Count != 1 || c.client.IsDated(st) || !c.client.Env.ASCIISafe {
-		return c.lendAsMade(name, st)
+		return c.lendAsMade(name, st, shown)
 	}
 	if allowed, err := c.ask("SELECT WHERE "+backend.MayRunBlocksSQL, false); err != nil {
 		return err
 	} else if len(allowed) == 0 {
-		return c.lendAsMade(name, st)
+		return c.lendAsMade(name, st, shown)
 	}
 	c.Line.Drop(name.Bytes())
 	c.client.SetCopy(st, prepared.Absent)
@@ -177,18 +177,23 @@ func (c *Carrier) lendAfterTrial(name classify.Name, st *prepared.Statement) err
 		return err
 	}
 	if c.Reach.Kinds.Has(plain.ReadsStatements) { // which must show how it was made, though the locks then stay
-		return c.lendAsMade(name, st)
+		return c.lendAsMade(name, st, shown)
 	}
 	c.client.SetCopy(st, prepared.Runnable)
 	return nil
 }
 
 // lendAsMade lends a statement so that pg_prepared_statements shows how it was made.
-func (c *Carrier) lendAsMade(name classify.Name, st *prepared.Statement) error {
-	if rewritten := c.Rewrites(st); st.Source == nil || rewritten {
+func (c *Carrier) lendAsMade(name classify.Name, st *prepared.Statement, shown bool) error {
+	rewritten := c.Rewrites(st)
+	if rewritten && !shown || !rewritten && st.Source == nil {
 		return c.place(name.Bytes(), st)
 	}
 	defer c.asBefore(st)()
+	if st.Source == nil { // its next use parses it again
+		c.parseAgain(name.Bytes(), st, st.SQL, prepared.Unchecked, nil)
+		return nil
+	}
 	c.Line.Drop(name.Bytes())
 	c.Line.RunAs(string(prepared.Indent(st.Source, st.SourceOffset)), relay.Op{Hidden: true, Copies: st})
 	c.client.SetCopy(st, prepared.Unchecked)
