@@ -29,6 +29,9 @@ The case had the reload last. Reading the code showed the other order: the value
 
 The check stands behind each lease and ahead of a pinned client's request, so it covers flushes too, and 57P01 comes before anything runs.
 
+**Open:** `wrong-unrelated-reload-ends-a-client-from-before-a-databases-default`, found by a model that did not write the change. A default that holds for the node's own login
+hides the value from its newer backends too, and then any reload ends the client. `pg_file_settings` is no way out: it needs a grant, and shows the files, not what was loaded.
+
 ## Projections that the node cannot read
 
 PostGIS keeps each projection until its backend closes. If `spatial_ref_sys` has another owner, the node must not query it, since planning could run that owner's code.
