@@ -107,6 +107,21 @@ func TestProcessIDThatIsDefinedLaterPinsToo(t *testing.T) {
 	})
 }
 
+func TestProcessIDThatIsTakenOutOfADefinitionNeedsNoPin(t *testing.T) {
+	eachPIDStage(t, append([]string{"--backend-wait=200ms"}, fewBackends...), func(t *testing.T, s *stage) {
+		takeAllPins(t, s)
+		for _, lead := range []string{";", "BEGIN; SELECT 2"} {
+			s.behind.Exec(t, "CREATE OR REPLACE VIEW own AS SELECT pg_backend_pid()")
+			c := s.proxied.Dial(t)
+			harness.Eventually(t, "a refusal", func() bool { return s.proxied.Dial(t).Query("TABLE own").Code() == "53300" })
+			s.behind.Exec(t, "CREATE OR REPLACE VIEW own AS SELECT 7 AS pg_backend_pid")
+			c.MustQuery(t, lead)
+			expectValues(t, c, "TABLE own", "7")
+			c.MustQuery(t, "ROLLBACK")
+		}
+	})
+}
+
 func TestProcessIDPinsWhereTheCatalogIsClosed(t *testing.T) {
 	eachPIDStage(t, nil, func(t *testing.T, s *stage) {
 		s.behind.As("postgres", "").Exec(t, "REVOKE SELECT ON pg_catalog.pg_proc, pg_catalog.pg_class FROM PUBLIC")
