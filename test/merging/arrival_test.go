@@ -276,6 +276,30 @@ func TestLateWriteIsRefusedWhereItsTimeDecides(t *testing.T) {
 	})
 }
 
+// The node answers a BEGIN itself. If it then holds that back, the transaction's time is late however soon its write gets a backend.
+func TestWriteIsRefusedOnlyIfItsBeginWasHeld(t *testing.T) {
+	eachStage(t, []string{stateSchema}, func(t *testing.T, s *stage) {
+		s.warmState(guarded)
+		for _, code := range []string{codeLate, ""} {
+			client, resume := s.proxied().Dial(t), func() {}
+			if code == codeLate {
+				resume = s.paused()
+			}
+			client.MustQuery(t, "BEGIN")
+			if code == "" {
+				harness.Eventually(t, "the block to begin", func() bool {
+					return s.count("SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction'") > 0
+				})
+			}
+			time.Sleep(time.Second) // the stimulus
+			resume()
+			harness.Must(t, client.Send(stateRow(guarded, 1, 1)))
+			expect(t, client, code)
+			client.MustQuery(t, "ROLLBACK")
+		}
+	})
+}
+
 func TestRowsWithAnIDInTheirKeyAreNotHeldApart(t *testing.T) {
 	const maker = `CREATE FUNCTION sortable() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN extract(epoch FROM clock_timestamp()) || md5(random()::text); END'`
 	eachNamed(t, map[string]string{
