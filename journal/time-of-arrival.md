@@ -90,7 +90,42 @@ With no fault, 150 clients of pgbench wrote through 16 backends for 4 s. These a
 
 So a pool that is always full refuses a few transactions that write one key at the same time, though most of them would not have met.
 
+## What a second model found
+
+A model that did not write the change sent 40 new forms through a pause, and 26 statements under ten new casts. It also had 24 clients on two nodes check
+the order of their own times through a pause and two locks. The casts and the order were right. These were not:
+
+| Found | Now |
+|---|---|
+| A row's arrival counted a scrub that had kept its client from being read. That dated it ahead of its sending, and the newest write was skipped | It is when the node reads the row |
+| Writes in functions, triggers, views, `DO`, `EXECUTE` and `MERGE`, and a new form behind a lock, were skipped | Refused; see below |
+| A `BEGIN` that the node answered in a pause did not count as held | It does from a second on |
+| `SET used = now() WHERE used IS NULL AND expires > now()` got a needless 40001. So did keys by the day, the month or five minutes | A guard must test that its column is below the time, and such keys do not count |
+
+### Writes that the planner cannot read
+
+| Option | Result |
+|---|---|
+| Refuse each held call that may skip an insert | Ordinary transactions would fail at each pause, for a key that few have |
+| Plan an insert of defaults for each table that is reached | It waits for the table's lock, needs the client's rights, and sees neither values nor guards |
+| Follow the clock by names, through the texts and keys that the verdict rests on | Chosen. It takes no lock and no round trip, and runs only after a hold |
+
+The proof's definitions gained each table's unique keys for that. A value that cannot be followed may be any name's, and a target that is not known any table.
+
+Such a write has no known rivals. A refusal only after a second would leave all that came in a stall's last second. One after 100 ms would refuse every such
+call under a pool that is always full. So below a second a write is refused only if its hold differs by 100 ms from the longest among those of its statement that have just started.
+
+100 clients call a function that inserts under a key of 10 ms, as above. Single runs at a load of 100:
+
+| Fault | Direct | Before | Now |
+|---|---|---|---|
+| Standby stalls | 0 | 78 | 6 (79) |
+| Pause, or the link is held | 91 | 79 | 4 (94) |
+
+With no fault, 150 clients of that function on 16 backends got 40001 for 0.19% of their calls, and 900 clients for none.
+
 ## What stays open
 
-The node does not recognise a late write inside a function, and an `INSERT .. SELECT` only after a second and by its table's default.
-It could refuse every held call of a function that may skip an insert. That would fail ordinary transactions at each pause, for a key that few have.
+A write that is not refused is late by its hold. A direct connection loses rows in the same way if its link stalls for as long: in the open case it lost 4 of 5,
+and the node as many. Under a stalled standby it loses none, since it has a backend for each client. A proxy that shares backends must hold some there. It could
+refuse every such write that has waited at all, but with more clients than backends all have. Code in other languages is not read.

@@ -47,7 +47,7 @@ func readOrigins(c cursor, inCode bool) (o origins) {
 	reads, coarsenings := 0, 0
 	for cast := false; !c.done(); {
 		wasCast, parts := cast, c.takeName()
-		if cast = false; parts == nil {
+		if parts == nil {
 			switch cast = c.is("::"); {
 			case c.is("+", "-"):
 				o.timing |= shifted

@@ -108,6 +108,9 @@ func (s *State) Fresh() bool {
 	return s.phase == deferred && s.block.origin != Begun && !s.MidRequest()
 }
 
+// Begun reports whether a deferred block came from a BEGIN of its own.
+func (s *State) Begun() bool { return s.Deferred() && s.block.origin == Begun }
+
 // Postpone makes the state that of an idle backend, for the node's own queries ahead of the client's block.
 func (s *State) Postpone() {
 	if !s.away {
