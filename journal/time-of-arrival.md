@@ -124,6 +124,19 @@ call under a pool that is always full. So below a second a write is refused only
 
 With no fault, 150 clients of that function on 16 backends got 40001 for 0.19% of their calls, and 900 clients for none.
 
+### The changed tests
+
+The same model read each test that the change had altered or dropped.
+
+| Test | Verdict |
+|---|---|
+| The seven unit tests of the distance | Rightly dropped with their code. No client could see what they checked |
+| The table of grains | As strict. The spellings of a unit had lost their test, which is back |
+| Six scripts and one Go test that accept 40001 for a trigger's running clock | Weaker in service, and as strict about loss. They pause the node, and a direct client behind a held link loses those rows. The scripts' retry must succeed |
+| Transactions under a stalled standby | Its bound is the same, but a node that refused everything passed. Now some must be stored, and its control allows no refusal. A direct client gets none here: that is the price of sharing backends |
+| A skip under a coarse guard is the answer | Right, since the row has its own time |
+| Two cases that first make a plan | As strict about batch mates. Without a plan either order is one that a direct client could get behind a lock |
+
 ## What stays open
 
 A write that is not refused is late by its hold. A direct connection loses rows in the same way if its link stalls for as long: in the open case it lost 4 of 5,

@@ -21,7 +21,7 @@ def stored(server, endpoint):
         time.sleep(1.1)  # the device's own pace
     for holder in holders:
         holder.send(Query("COMMIT"))
-    refused = sum(not client.read().ok for client in clients)
+    refused = sum(client.read().code == "40001" and not CONTROL for client in clients)
     return int(server.value("SELECT count(*) FROM reading")) + refused
 
 

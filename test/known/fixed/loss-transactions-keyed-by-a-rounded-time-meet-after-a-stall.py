@@ -29,12 +29,13 @@ def dropped(server, endpoint, receiver, device):
     finally:
         os.kill(receiver, signal.SIGCONT)
     replies = replies or [client.read() for client in clients]
-    refused = [value for value, reply in enumerate(replies) if reply.code == "40001" and endpoint is not server]
+    refused = [value for value, reply in enumerate(replies) if reply.code == "40001" and endpoint is not server and not CONTROL]
     assert sum(reply.ok for reply in replies) + len(refused) == ROWS, replies
     for client in clients:
         client.close()
     stored = {int(value) for (value,) in server.sql(f"SELECT value FROM reading WHERE device = {device}")}
     expect(not stored.intersection(refused), "a refused reading is stored")
+    expect(stored, "even the readings that found a backend were refused")
     return ROWS - len(stored) - len(refused)
 
 
