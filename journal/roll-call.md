@@ -33,7 +33,7 @@ or has been given further hosts by a reload, holds the lock only once those have
 
 ## What the model found
 
-`model_test.go` has three servers and three nodes, and a roll call there takes time, so that things happen in the middle of it. It also runs seven versions that each lack a rule, and must catch them all.
+`model_test.go` has three servers and three nodes, and a roll call there takes time, so that things happen in the middle of it. It also runs eight versions that each lack a rule, and must catch them all.
 
 | Wrong guess | What happened | Rule now |
 |---|---|---|
@@ -42,6 +42,17 @@ or has been given further hosts by a reload, holds the lock only once those have
 
 Writing down the model's assumptions found two more. A standby that a paused node had seen long ago would have passed for a watched promotion, so a sighting counts for 10 s.
 And a host on a lower timeline is not always an old primary, since without an archive a stale standby draws a number that has been used. So a host is ignored only in the run that was seen beside the working primary.
+
+## What a reader who had not written it found
+
+A model that was asked to break it did so four ways, on real servers.
+
+| Trigger | Cause | Now |
+|---|---|---|
+| A second failover, to a standby that had been ahead at the first and never followed | Positions on two branches were compared. Its timeline was even the next number | A standby counts as following only if its control file says so, or it keeps pace with the primary. Otherwise the operator decides, and all clients are ended |
+| A restored primary is refused, and then its log grows past its standby's | The objection was not remembered | It holds for that run |
+| With `upstream-fenced`, a drill that the node had seen was taken at the primary's restart | The promise counted even after it had been seen broken | It does not |
+| The true primary is unlisted, and its standby still shows the old timeline | A standby's control file is minutes behind, and nothing else tells a role without rights | A condition in the manual. So are a promotion in a `PAUSE`, and one of the standby that commits need, which must count as failovers |
 
 ## A crash looks like a restore
 

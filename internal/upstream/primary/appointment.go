@@ -8,8 +8,10 @@ import (
 // Of a node's processes only the newest chooses the primary. It uses a new one only once the others have left the old.
 
 // Appointment names the run of a server that a node uses. It is zero if the node may use none.
-// Its Started is "" if the newest process has yet to meet that run.
-type Appointment Run
+type Appointment struct {
+	Run           // its Started is "" if the newest process has yet to meet it
+	Branch uint64 // as in the newest process's Sighting of it as a standby, or 0
+}
 
 var errNotAppointed = errors.New("the node's newest process does not use it")
 
@@ -51,7 +53,7 @@ func (u *Upstream) Reannounce(ctx context.Context) error {
 	var a Appointment
 	u.mu.Lock()
 	if m := u.memory; u.Lists(m.Address) && !m.Contested {
-		a = Appointment{m.Place, u.started}
+		a = Appointment{Run: Run{m.Place, u.started}}
 	}
 	u.mu.Unlock()
 	return u.announce(ctx, a)
@@ -67,7 +69,7 @@ func (u *Upstream) Follow(a Appointment) (deposed bool) {
 	u.appointed, deposed = &a, a.Started != u.started || a.Started == ""
 	u.memory.Contested = false // the leader judges that
 	if deposed && a.Address != "" {
-		u.remember(u.memory.moveTo(Run(a)))
+		u.remember(u.memory.moveTo(a.Run))
 		u.started = ""
 	}
 	return deposed

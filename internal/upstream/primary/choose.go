@@ -156,7 +156,7 @@ func (m Memory) ignores(other, candidate Report) bool {
 // weigh returns the evidence that the other hosts leave for a candidate.
 func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, error) {
 	seen, lacks := m.sighting(c.Run), m.isHome(c.Place) && !m.isPrimary(c) && c.Resumed.lacks(m.Confirmed)
-	watched := seen.Standby && !seen.MayBeDrill && !lacks
+	watched := seen.isWatched() && seen.hasReached(m.Place) && !lacks
 	var silent []string
 	var ahead, late error
 	for _, r := range reports {
@@ -166,12 +166,14 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 			return "", m.bothWrite(c, r)
 		case r.State != Writable && last.isRival() && !c.succeeds(last.Place):
 			return "", fmt.Errorf("%s takes writes, but so did %s when it last answered; rebuild that as a standby, take it out of upstream, or %w", c.Address, r.Address, ErrNeedsOperator)
+		case last.AheadOf == c.Started:
+			ahead = lacksRows(c, r)
 		case r.State == Late && (!watched || m.LSN == 0 || c.Resumed.LSN < m.LSN):
 			late = fmt.Errorf("%s takes writes, but %s has connect-timeout to answer; wait, or %w", c.Address, r.Address, ErrNeedsOperator)
 		case !r.answers():
 			silent = append(silent, r.Address)
-		case r.State != Writable && m.isAhead(r, c, watched), r.State == ReadOnly && m.isAtPrimary(r) && lacks:
-			ahead = fmt.Errorf("%s takes writes, but lacks rows that %s has; promote or rebuild that, or %w", c.Address, r.Address, ErrNeedsOperator)
+		case r.State != Writable && m.isAhead(r, c, seen.Standby), lacks && m.hasConfirmed(r, c):
+			ahead = lacksRows(c, r)
 		}
 	}
 	// Only a promotion shows by itself that a server was meant to follow the primary.
@@ -187,10 +189,12 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 		return AllAnswered, nil
 	case watched:
 		return Watched, nil
-	case orders.Fenced && !isCopy:
+	case orders.Fenced && !isCopy && !seen.Beside: // or the promise has been seen broken
 		return Fenced, nil
 	case !m.isHome(c.Place) && slices.Equal(silent, []string{m.Address}):
 		return Moved, nil
+	case seen.isWatched() && !lacks:
+		return "", fmt.Errorf("%s has been promoted, but was not seen to follow the primary, and there is no answer from %s; if it has all rows, %w", c.Address, strings.Join(silent, " or "), ErrNeedsOperator)
 	case lacks:
 		return "", fmt.Errorf("%s takes writes, but lacks commits that this node has seen, and there is no answer from %s; to give those up, %w", c.Address, strings.Join(silent, " or "), ErrNeedsOperator)
 	}
@@ -207,9 +211,19 @@ func (m Memory) isAhead(r, c Report, watched bool) bool {
 	return r.succeeds(c.Place) || r.State == Standby && c.LSN != 0 && r.LSN > c.LSN && (!watched || r.Timeline == c.Timeline)
 }
 
+// hasConfirmed reports whether a server that takes no writes has the commits that the node has seen. Beside a promoted candidate,
+// a standby's position may be one on the new timeline.
+func (m Memory) hasConfirmed(r, c Report) bool {
+	return r.State == ReadOnly && m.isAtPrimary(r) || r.State == Standby && c.Timeline == m.Timeline && r.LSN >= m.Confirmed.LSN
+}
+
+func lacksRows(c, other Report) error {
+	return fmt.Errorf("%s takes writes, but lacks rows that %s has; promote or rebuild that, or %w", c.Address, other.Address, ErrNeedsOperator)
+}
+
 func (m Memory) bothWrite(a, b Report) error {
 	for _, pair := range [][2]Report{{a, b}, {b, a}} {
-		if s := m.sighting(pair[0].Run); s.Standby && !s.MayBeDrill {
+		if s := m.sighting(pair[0].Run); s.isWatched() {
 			return fmt.Errorf("%s has been promoted, and %s still takes writes; stop that now, or %w", pair[0].Address, pair[1].Address, ErrNeedsOperator)
 		}
 	}

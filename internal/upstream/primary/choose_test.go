@@ -70,7 +70,7 @@ var stories = map[string]string{
 		a:writable b:standby => a
 		a:writable b:writable,tl=2 => has been promoted
 		a:writable b:writable,tl=2 => both take writes
-		a:silent b:writable,tl=2 => no answer from a
+		fenced a:silent b:writable,tl=2 => no answer from a
 		fenced a:writable b:silent => so did b
 		a:writable b:standby,run=unrebuilt,tl=2 => lacks rows
 		a:writable b:standby,run=rebuilt => a`,
@@ -93,6 +93,17 @@ var stories = map[string]string{
 		fenced a:writable,lsn=50 b:standby => lacks rows
 		fenced a:writable,of=empty b:standby => lacks rows
 		fenced a:writable b:readonly,tl=2 => lacks rows`,
+	"an old disk whose log grows": `
+		a:writable,lsn=50 b:standby => lacks rows
+		a:writable,lsn=200 b:standby => lacks rows
+		fenced a:writable,lsn=200 b:silent => lacks rows
+		a:writable,lsn=200 b:standby,run=rebuilt,lsn=200 => a`,
+	"a standby that has not followed": `
+		a:writable,tl=2 b:standby,lsn=90 => a
+		a:writable,tl=2,lsn=120 b:standby,lsn=110 => a
+		a:silent b:writable,tl=3,lsn=110 => b
+		a:standby,run=stuck,tl=2,lsn=105 b:writable,tl=3,lsn=110 => b
+		a:writable,run=stuck,tl=4,lsn=105 b:silent => not seen to follow`,
 	"a false upstream-fenced": `
 		fenced a:writable b:silent => a
 		fenced a:silent b:writable => b

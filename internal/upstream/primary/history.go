@@ -50,6 +50,13 @@ func (h *history) nextMoment() Moment { return Moment(h.checks.Add(1) + 1) }
 // Now returns the present moment.
 func (u *Upstream) Now() Moment { return Moment(u.history.checks.Load() + 1) }
 
+// flushed returns how far the primary's log went at the latest check.
+func (u *Upstream) flushed() uint64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.history.flushed
+}
+
 // TakeDoubt returns the moment from which clients may have seen commits that the primary lacks, once. Zero is none.
 // Where the servers withhold their positions, a planned switchover is taken to have lost nothing.
 func (u *Upstream) TakeDoubt(planned bool) (since Moment) {
@@ -97,6 +104,8 @@ func (h *history) lostSince(p Progress, seen Sighting, next answer, soleStandby 
 		return always
 	case promoted && soleStandby && next.Born.Before(p.Alive):
 		return 0
+	case promoted && !seen.hasReached(h.of.Place): // its log may be longer, and of another branch
+		return always
 	case next.Place == h.of.Place && next.Born.After(p.Alive) && 0 < h.received && h.received <= next.Resumed.LSN:
 		return 0
 	case next.Resumed.Clean && h.latest.lsn != 0 && h.latest.lsn <= next.Resumed.LSN: // it was shut down, with all that it had

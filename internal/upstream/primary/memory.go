@@ -30,17 +30,30 @@ type Progress struct {
 // Sighting is the latest that is known of a host other than the primary.
 type Sighting struct {
 	Run
-	At      time.Time
-	Standby bool // this run has been seen in recovery, so it was promoted under the node's eyes, if at all
+	At time.Time
+
+	Standby bool   // this run has been seen in recovery, so it was promoted under the node's eyes, if at all
+	LSN     uint64 // how far it had got then
+	Branch  uint64 // the timeline that it is known to have reached, which its control file shows only minutes later
+	AheadOf string // the Started of a server that has lacked its rows. That one's log may pass it later, and still lacks them
 
 	// A run that takes writes is one of these, or else nothing is noted of it.
 	Rival     time.Time // since when it may be the true primary
 	Dismissed bool      // it is not
 
-	MayBeDrill bool // it has taken writes beside another for longer than fenceDelay, or may have while the node was not looking
+	// Either makes its promotion look like a drill's.
+	Beside  bool // it has taken writes beside another for longer than fenceDelay
+	Blinked bool // it may have, while the node was not looking
 }
 
 func (s Sighting) writes() bool { return s.isRival() || s.Dismissed }
+
+func (s Sighting) isWatched() bool { return s.Standby && !s.Beside && !s.Blinked }
+
+// hasReached reports whether a standby is known to have followed a primary, so that their positions can be compared.
+func (s Sighting) hasReached(p Place) bool {
+	return max(s.Branch, 1) >= p.Timeline || s.Branch == 0 && s.Standby
+}
 
 func (s Sighting) isRival() bool { return !s.Rival.IsZero() }
 
@@ -107,9 +120,9 @@ func (m Memory) observe(r Report, all []Report, paused bool) Sighting {
 	}
 	s := m.sighting(r.Run)
 	if r.State != Writable {
-		return Sighting{Run: r.Run, At: r.Asked, Standby: r.State == Standby || s.Standby && !s.MayBeDrill}
+		return m.observeFollower(r, s, all)
 	}
-	s.Run, s.At, s.MayBeDrill = r.Run, r.Asked, s.MayBeDrill || r.Asked.Sub(s.At) > longestBlink
+	s.Run, s.At, s.Blinked = r.Run, r.Asked, s.Blinked || r.Asked.Sub(s.At) > longestBlink
 	switch superseded := !m.isHome(r.Place) || !s.Standby && (slices.Contains(m.Former, r.Place) || m.succeeds(r.Place)); {
 	case s.Dismissed:
 		return s
@@ -126,7 +139,26 @@ func (m Memory) observe(r Report, all []Report, paused bool) Sighting {
 		case paused || other.Stuck: // no client's row has gone there meanwhile
 			s.Rival = r.Asked
 		case other.Asked.Sub(s.Rival) > fenceDelay:
-			s.MayBeDrill = true
+			s.Beside = true
+		}
+	}
+	return s
+}
+
+// observeFollower is observe for a server that takes no writes, of whose run so much is known.
+func (m Memory) observeFollower(r Report, known Sighting, all []Report) Sighting {
+	s := Sighting{Run: r.Run, At: r.Asked, Standby: r.State == Standby || known.isWatched(), LSN: r.LSN, Branch: max(known.Branch, r.Timeline)}
+	if last := m.Others[r.Address]; last.Started == r.Started || last.LSN == r.LSN { // or it has been rebuilt
+		s.AheadOf = last.AheadOf
+	}
+	for _, p := range all {
+		// A standby that is stuck on another branch is neither exactly where the primary is, nor moves along just behind it.
+		keepsPace := r.LSN == p.LSN || 0 < known.LSN && known.LSN < r.LSN && m.LSN <= r.LSN && r.LSN <= p.LSN
+		switch {
+		case m.isPrimary(p) && keepsPace:
+			s.Branch = max(s.Branch, m.Timeline)
+		case p.State == Writable && !m.isPrimary(p) && r.State == Standby && r.mayBeOf(p.Place) && m.isAhead(r, p, m.sighting(p.Run).Standby):
+			s.AheadOf = p.Started
 		}
 	}
 	return s

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -31,7 +32,14 @@ type disk struct {
 	standby  bool
 }
 
-func (d disk) end() Position { return Position{uint64(len(d.rows)) + 1, uint64(len(d.rows)) + 1} }
+// end makes rows of unlike lengths, so that two branches seldom end at the same place.
+func (d disk) end() Position {
+	lsn := 1
+	for _, row := range d.rows {
+		lsn += 1000 + row*row%997
+	}
+	return Position{uint64(lsn), uint64(lsn)}
+}
 
 type modelServer struct {
 	disk
@@ -39,6 +47,8 @@ type modelServer struct {
 	started string // "" while it is down
 	born    time.Time
 	resumed Resumption
+	lag     int    // it replicates at one in so many chances
+	shown   uint64 // the timeline in its control file
 	backups []disk
 }
 
@@ -50,6 +60,7 @@ type modelNode struct {
 	paused   bool
 	uses     string   // the run on which it has backends
 	roll     []Report // so far
+	seen     []int    // the rows at its latest check
 	careless bool     // it has had a short list, so nothing is promised of its own rows
 }
 
@@ -78,6 +89,7 @@ func newWorld(seed uint64, choose chooser, counts map[Evidence]int) *world {
 		w.start(w.servers[i])
 	}
 	w.primary = w.servers[0]
+	w.primary.backups = []disk{w.primary.disk}
 	return w
 }
 
@@ -90,6 +102,7 @@ func (w *world) unique() int { w.serial++; return w.serial }
 func (w *world) at(address string) *modelServer { return w.servers[slices.Index(modelHosts, address)] }
 
 func (w *world) start(s *modelServer) {
+	s.shown, s.lag = 0, []int{1, 1, 30}[w.IntN(3)]
 	s.started, s.born, s.resumed = fmt.Sprint("run ", w.unique()), w.now, Resumption{s.end(), w.IntN(2) == 0}
 }
 
@@ -118,7 +131,7 @@ func (w *world) disturbServer(s *modelServer) {
 		w.tell("rebuild %s", s.address)
 		s.disk, s.standby, w.now = w.primary.disk, true, w.now.Add(modelTimeout)
 		w.start(s)
-	case lot == 9 && !up && s != w.heir && (w.primary != nil || s.standby):
+	case lot >= 7 && !up && s != w.heir && (w.primary != nil || s.standby):
 		w.restore(s)
 	}
 }
@@ -156,9 +169,15 @@ func (w *world) drill(s *modelServer) {
 	}
 }
 
+func isPrefix(start, all []int) bool {
+	return len(start) <= len(all) && slices.Equal(start, all[:len(start)])
+}
+
 func (w *world) replicate(s *modelServer) {
-	if p := w.primary; w.primaryIsUp() && s.standby && s.started != "" && s.system == p.system && s.timeline <= p.timeline &&
-		len(s.rows) <= len(p.rows) && slices.Equal(s.rows, p.rows[:len(s.rows)]) {
+	if p := w.primary; w.primaryIsUp() && s.standby && s.started != "" && w.IntN(s.lag) == 0 && s.system == p.system && s.timeline <= p.timeline && isPrefix(s.rows, p.rows) {
+		if s.shown = cmp.Or(s.shown, s.timeline); w.IntN(20) == 0 {
+			s.shown = 0
+		}
 		s.rows, s.timeline = p.rows, p.timeline
 	}
 }
@@ -180,7 +199,7 @@ func (w *world) disturbNode(n *modelNode) {
 		*n = modelNode{hosts: modelHosts, cut: n.cut}
 	case lot < 7 && len(n.earlier) > 0:
 		w.tell("restart node %d with old memory", name)
-		n.memory, n.uses, n.roll = n.earlier[w.IntN(len(n.earlier))], "", nil
+		n.memory, n.uses, n.roll, n.seen = n.earlier[w.IntN(len(n.earlier))], "", nil, nil
 	case lot == 7 && name == 0:
 		w.tell("restart node %d with only %s", name, host)
 		*n = modelNode{hosts: []string{host}, cut: n.cut, careless: true}
@@ -201,7 +220,9 @@ func (w *world) ask(n *modelNode, address string) Report {
 		return r
 	}
 	r.Run, r.State, r.LSN = Run{Place{address, s.system, s.timeline}, s.started}, Standby, s.end().LSN
-	if !s.standby {
+	if s.standby && s.shown != 0 {
+		r.Timeline = s.shown
+	} else if !s.standby {
 		r.State, r.Answered, r.Born, r.Resumed = Writable, w.now, s.born, s.resumed
 		r.Witnessed = slices.ContainsFunc(w.nodes, func(o *modelNode) bool {
 			return o.uses == s.started && o.memory.mayTestify(o.hosts) && slices.Equal(o.hosts, n.hosts)
@@ -218,7 +239,10 @@ func (w *world) conclude(n *modelNode, reports []Report, orders Orders) {
 	} else if choice.Evidence != "" {
 		w.tell("node %d takes %s, as %s", slices.Index(w.nodes, n), choice.Memory.Address, choice.Evidence)
 		w.counts[choice.Evidence]++
-		n.uses = choice.Memory.Started
+		if rows := w.at(choice.Memory.Address).rows; choice.Evidence == Watched && !isPrefix(n.seen, rows) && w.at(choice.Memory.Address).started == choice.Memory.Started {
+			w.fault = "that lacks rows which the node has seen:\n" + strings.Join(w.story, "\n")
+		}
+		n.uses, n.seen = choice.Memory.Started, nil
 	}
 	n.earlier, n.memory = append(n.earlier, n.memory), choice.Memory
 }
@@ -250,7 +274,7 @@ func (w *world) work(n *modelNode) {
 	if s == w.primary && w.IntN(4) == 0 {
 		s.rows = append(slices.Clip(s.rows), w.unique())
 	}
-	n.memory.Progress = Progress{s.end(), s.end(), w.now}
+	n.memory.Progress, n.seen = Progress{s.end(), s.end(), w.now}, s.rows
 	var reports []Report
 	for _, address := range n.hosts {
 		if address != s.address {
@@ -320,9 +344,15 @@ var brokenRules = map[string]func(*world, *Memory, *Report, *Orders){
 			m.Others[r.Address] = s
 		}
 	},
+	"any standby has followed the primary": func(_ *world, m *Memory, r *Report, _ *Orders) {
+		if s, seen := m.Others[r.Address]; seen {
+			s.Branch = m.Timeline
+			m.Others[r.Address] = s
+		}
+	},
 	"a drill counts as a failover": func(_ *world, m *Memory, r *Report, _ *Orders) {
 		if s, seen := m.Others[r.Address]; seen {
-			s.MayBeDrill = false
+			s.Beside, s.Blinked = false, false
 			m.Others[r.Address] = s
 		}
 	},

@@ -183,7 +183,7 @@ func (u *Upstream) keep(m Memory) {
 
 // enter starts on the chosen run, after the node's other processes have left any other.
 func (r *roll) enter(ctx context.Context, was Memory, choice Choice, chosen answer) error {
-	u, next := r.u, choice.Memory
+	u, next, seen := r.u, choice.Memory, was.sighting(chosen.Run)
 	u.mu.Lock()
 	isNew := chosen.Started != u.started || chosen.Address != was.Address
 	u.mu.Unlock()
@@ -194,7 +194,7 @@ func (r *roll) enter(ctx context.Context, was Memory, choice Choice, chosen answ
 		u.lookBack(ctx)
 	}
 	if isNew || was.Contested {
-		if err := u.announce(ctx, Appointment(chosen.Run)); err != nil {
+		if err := u.announce(ctx, Appointment{chosen.Run, seen.Branch}); err != nil {
 			return err
 		}
 	}
@@ -210,7 +210,10 @@ func (r *roll) enter(ctx context.Context, was Memory, choice Choice, chosen answ
 	if next.mayBeOf(was.Place) {
 		next.Progress = u.memory.Progress
 	}
-	rewound := u.resume(&next.Progress, was.sighting(chosen.Run), chosen)
+	if a := u.appointed; a != nil && a.Branch != 0 {
+		seen = Sighting{Standby: true, Branch: a.Branch}
+	}
+	rewound := u.resume(&next.Progress, seen, chosen)
 	u.remember(next)
 	u.started, u.inherited = chosen.Started, false
 	generation := u.generation.Add(1)

@@ -16,7 +16,7 @@ const seekLimit = time.Second
 // chooses reports whether this process has a primary, and others to compare it with.
 func (u *Upstream) chooses() bool { return u.Generation() > 0 && !u.Config().Standby && !u.Follows() }
 
-// scout asks one other host while the primary is in use. If that host takes writes, works tells whether the primary still does.
+// scout asks one other host while the primary is in use. Where it matters, works checks the primary once that host has answered.
 // It chooses nothing: a rival fails the next check, and the outage that follows calls the roll.
 func (u *Upstream) scout(ctx context.Context, address string, paused bool, works func() bool) {
 	r := u.newRoll(u.ownCaller(), paused)
@@ -27,8 +27,11 @@ func (u *Upstream) scout(ctx context.Context, address string, paused bool, works
 	}
 	r.answers[i] = u.visit(ctx, address, r.by)
 	r.answers[0].Report = Report{Run: u.Memory().Run, State: Late}
-	if asked := time.Now(); r.answers[i].State != Writable || works() {
+	other, m := r.answers[i], u.Memory()
+	doubtful := other.State == Writable || other.State == Standby && max(other.Timeline, m.sighting(other.Run).Branch) < m.Timeline
+	if asked := time.Now(); !doubtful || works() {
 		mark := u.LastMark()
+		r.answers[0].LSN = u.flushed()
 		r.answers[0].State, r.answers[0].Asked, r.answers[0].Stuck = Writable, asked, mark != nil && mark.Standby && mark.Absent
 	}
 	u.choosing.Lock()
