@@ -38,6 +38,8 @@ or has been given further hosts by a reload, holds the lock only once those have
 | Wrong guess | What happened | Rule now |
 |---|---|---|
 | A host's answer counts if it was asked after the candidate had started | Seed 29: one standby answered, then took over, and the other was promoted for a drill. The node took the drill | The others are asked again once the candidate has answered. That needs no clock, and replaced two special second tries at the old primary |
+| A promotion is watched if no two sightings are 10 s apart | Only past 1,000 seeds: a node saw a drill begin, was away for 9 s, and took it | The 10 s count from the last answer as a standby |
+| Whatever else takes writes when a peer's word is taken is an old primary | Only past 20,000 seeds: the witnessed server failed, and its successor answered, within one roll call | It is dismissed only once the primary has answered after it |
 | The answers of one roll call show one moment | A failover and a rebuild both fell between two answers | None. The model now assumes that a rebuild takes longer than `connect-timeout` |
 
 Writing down the model's assumptions found two more. A standby that a paused node had seen long ago would have passed for a watched promotion, so a sighting counts for 10 s.
@@ -45,13 +47,14 @@ And a host on a lower timeline is not always an old primary, since without an ar
 
 ## What a reader who had not written it found
 
-A model that was asked to break it did so four ways, on real servers.
+A model that was asked to break it did so in these ways, on real servers.
 
 | Trigger | Cause | Now |
 |---|---|---|
-| A second failover, to a standby that had been ahead at the first and never followed | Positions on two branches were compared. Its timeline was even the next number | A standby counts as following only if its control file says so, or it keeps pace with the primary. Otherwise the operator decides, and all clients are ended |
+| A second failover, to a standby that had been ahead at the first and never followed | Positions on two branches were compared. Its timeline was even the next number | A standby counts as following only if it has kept pace with the primary. The seeded model then found the same for a node that had missed a failover in between, so the timeline must be the next too. Otherwise the operator decides, and all clients are ended |
 | A restored primary is refused, and then its log grows past its standby's | The objection was not remembered | It holds for that run |
 | With `upstream-fenced`, a drill that the node had seen was taken at the primary's restart | The promise counted even after it had been seen broken | It does not |
+| A node with a shorter list, or `upstream-fenced`, took a restored primary and then vouched for it | A witness outranked a standby that was ahead | Only one on an older timeline |
 | The true primary is unlisted, and its standby still shows the old timeline | A standby's control file is minutes behind, and nothing else tells a role without rights | A condition in the manual. So are a promotion in a `PAUSE`, and one of the standby that commits need, which must count as failovers |
 
 ## A crash looks like a restore

@@ -22,16 +22,6 @@ func (d *Dialer) DialAt(ctx context.Context, address string, login Login, kind K
 	return d.dialDurably(login, kind, params, func(params settings.Set) (*Conn, error) { return d.dialHost(ctx, t, h, login, kind, params, vet) })
 }
 
-// TakesLogins reports whether the primary lets a login begin, as it does not in a smart shutdown. The login is one that
-// fails before any trigger could fire.
-func (d *Dialer) TakesLogins(ctx context.Context) bool {
-	c, err := d.DialAt(ctx, d.Primary(), d.Own(), Own, settings.Set{}.With("pgcarpool_probe", "on"), func(*Conn) error { return nil })
-	if err == nil {
-		c.Quit()
-	}
-	return err == nil || IsLoginRefusal(err)
-}
-
 // cancelledLogins bounds the tries of the proxy's own login, whose failure would start an outage.
 const cancelledLogins = 5
 

@@ -9,8 +9,8 @@ import (
 
 // Appointment names the run of a server that a node uses. It is zero if the node may use none.
 type Appointment struct {
-	Run           // its Started is "" if the newest process has yet to meet it
-	Branch uint64 // as in the newest process's Sighting of it as a standby, or 0
+	Run            // its Started is "" if the newest process has yet to meet it
+	Follows string // as in the newest process's Sighting of it as a standby
 }
 
 var errNotAppointed = errors.New("the node's newest process does not use it")

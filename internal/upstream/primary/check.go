@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -49,4 +50,14 @@ func (u *Upstream) confirmProgress() {
 	if mark := u.LastMark(); !u.still.Load() && (mark == nil || !mark.Standby || !mark.Absent) {
 		u.memory.Confirmed = u.memory.Position
 	}
+}
+
+// takesLogins reports whether the primary lets a login begin, as it does not in a smart shutdown. The login is one that
+// fails before any trigger could fire.
+func (u *Upstream) takesLogins(ctx context.Context) bool {
+	c, err := u.DialAt(ctx, u.Primary(), u.Own(), backend.Own, settings.Set{}.With("pgcarpool_probe", "on"), func(*backend.Conn) error { return nil })
+	if err == nil {
+		c.Quit()
+	}
+	return err == nil || backend.IsLoginRefusal(err)
 }

@@ -99,7 +99,8 @@ func (m Memory) obey(reports []Report, address string) Choice {
 	return m.take(reports[i], reports, Named)
 }
 
-// take starts on a run. Whatever else takes writes is then known to be wrong.
+// take starts on a run. Only the operator's word dismisses the others that take writes, since the run may have ended
+// before they answered. Otherwise the next look at them does.
 func (m Memory) take(chosen Report, reports []Report, evidence Evidence) Choice {
 	m = m.moveTo(chosen.Run)
 	m.Others = maps.Clone(m.Others)
@@ -108,9 +109,9 @@ func (m Memory) take(chosen Report, reports []Report, evidence Evidence) Choice 
 		case r.Started == chosen.Started:
 			delete(m.Others, r.Address)
 		case r.State == Writable:
-			m.Others[r.Address] = Sighting{Run: r.Run, At: r.Asked, Dismissed: true}
+			m.Others[r.Address] = Sighting{Run: r.Run, At: r.Asked, Writes: true, Dismissed: evidence == Named || m.sighting(r.Run).Dismissed}
 		case last.isRival():
-			m.Others[r.Address] = Sighting{Run: last.Run, At: last.At, Dismissed: true}
+			m.Others[r.Address] = Sighting{Run: last.Run, At: last.At, Writes: true, Dismissed: evidence == Named}
 		}
 		if r.answers() || evidence != Fenced && evidence != Moved {
 			m.Covers = append(m.Covers, r.Address)
@@ -156,7 +157,7 @@ func (m Memory) ignores(other, candidate Report) bool {
 // weigh returns the evidence that the other hosts leave for a candidate.
 func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, error) {
 	seen, lacks := m.sighting(c.Run), m.isHome(c.Place) && !m.isPrimary(c) && c.Resumed.lacks(m.Confirmed)
-	watched := seen.isWatched() && seen.hasReached(m.Place) && !lacks
+	watched := seen.isWatched() && seen.sharesHistory(c.Timeline, m.Run) && !lacks
 	var silent []string
 	var ahead, late error
 	for _, r := range reports {
@@ -166,23 +167,24 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 			return "", m.bothWrite(c, r)
 		case r.State != Writable && last.isRival() && !c.succeeds(last.Place):
 			return "", fmt.Errorf("%s takes writes, but so did %s when it last answered; rebuild that as a standby, take it out of upstream, or %w", c.Address, r.Address, ErrNeedsOperator)
+		case c.Witnessed && c.succeeds(last.Place): // a promotion may have left it behind
 		case last.AheadOf == c.Started:
 			ahead = lacksRows(c, r)
 		case r.State == Late && (!watched || m.LSN == 0 || c.Resumed.LSN < m.LSN):
 			late = fmt.Errorf("%s takes writes, but %s has connect-timeout to answer; wait, or %w", c.Address, r.Address, ErrNeedsOperator)
 		case !r.answers():
 			silent = append(silent, r.Address)
-		case r.State != Writable && m.isAhead(r, c, seen.Standby), lacks && m.hasConfirmed(r, c):
+		case r.State != Writable && m.isAhead(r, c, seen.Standby), lacks && m.hasConfirmed(r, !seen.Standby && c.Timeline == m.Timeline):
 			ahead = lacksRows(c, r)
 		}
 	}
 	// Only a promotion shows by itself that a server was meant to follow the primary.
 	isCopy := m.Address != "" && !m.isAtPrimary(c) && m.isHome(c.Place) && c.Timeline == m.Timeline && c.Timeline != 0 && (lacks || c.Born.Before(m.Alive))
 	switch {
-	case c.Witnessed:
-		return Witnessed, nil
 	case ahead != nil:
 		return "", ahead
+	case c.Witnessed:
+		return Witnessed, nil
 	case late != nil:
 		return "", late
 	case len(silent) == 0:
@@ -213,8 +215,8 @@ func (m Memory) isAhead(r, c Report, watched bool) bool {
 
 // hasConfirmed reports whether a server that takes no writes has the commits that the node has seen. Beside a promoted candidate,
 // a standby's position may be one on the new timeline.
-func (m Memory) hasConfirmed(r, c Report) bool {
-	return r.State == ReadOnly && m.isAtPrimary(r) || r.State == Standby && c.Timeline == m.Timeline && r.LSN >= m.Confirmed.LSN
+func (m Memory) hasConfirmed(r Report, unpromoted bool) bool {
+	return r.State == ReadOnly && m.isAtPrimary(r) || r.State == Standby && unpromoted && r.LSN >= m.Confirmed.LSN
 }
 
 func lacksRows(c, other Report) error {

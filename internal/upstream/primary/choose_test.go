@@ -96,6 +96,7 @@ var stories = map[string]string{
 	"an old disk whose log grows": `
 		a:writable,lsn=50 b:standby => lacks rows
 		a:writable,lsn=200 b:standby => lacks rows
+		a:writable,lsn=200,witnessed b:standby => lacks rows
 		fenced a:writable,lsn=200 b:silent => lacks rows
 		a:writable,lsn=200 b:standby,run=rebuilt,lsn=200 => a`,
 	"a standby that has not followed": `

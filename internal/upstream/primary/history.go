@@ -98,13 +98,13 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 func (h *history) lostSince(p Progress, seen Sighting, next answer, soleStandby bool) Moment {
 	promoted := next.succeeds(h.of.Place) || seen.Standby
 	// Its recovery ended where it left the primary's history, and not after a crash in a history of its own.
-	forkIsKnown := !next.Resumed.Clean && (next.Timeline == 0 || next.Timeline != h.of.Timeline) && (seen.Standby || !seen.writes() && next.Born.Before(p.Alive))
+	forkIsKnown := !next.Resumed.Clean && (next.Timeline == 0 || next.Timeline != h.of.Timeline) && (seen.Standby || !seen.Writes && next.Born.Before(p.Alive))
 	switch {
 	case promoted && !forkIsKnown, !promoted && next.traces.ranUnseen(h.tally, p.Alive):
 		return always
 	case promoted && soleStandby && next.Born.Before(p.Alive):
 		return 0
-	case promoted && !seen.hasReached(h.of.Place): // its log may be longer, and of another branch
+	case promoted && !seen.sharesHistory(next.Timeline, h.of): // its log may be longer, and of another branch
 		return always
 	case next.Place == h.of.Place && next.Born.After(p.Alive) && 0 < h.received && h.received <= next.Resumed.LSN:
 		return 0

@@ -32,27 +32,28 @@ type Sighting struct {
 	Run
 	At time.Time
 
-	Standby bool   // this run has been seen in recovery, so it was promoted under the node's eyes, if at all
-	LSN     uint64 // how far it had got then
-	Branch  uint64 // the timeline that it is known to have reached, which its control file shows only minutes later
-	AheadOf string // the Started of a server that has lacked its rows. That one's log may pass it later, and still lacks them
+	Standby  bool      // this run has been seen in recovery, so it was promoted under the node's eyes, if at all
+	LSN      uint64    // how far it had got then
+	Harmless time.Time // when it was last seen so, or beside a primary that took no rows from the node
+	Follows  string    // the Started of a primary with which it has kept pace. Its own timeline shows late, and may be a namesake
+	AheadOf  string    // the Started of a server that has lacked its rows. That one's log may pass it later, and still lacks them
 
-	// A run that takes writes is one of these, or else nothing is noted of it.
+	Writes    bool      // it took writes when it last answered. It may be one of these too:
 	Rival     time.Time // since when it may be the true primary
 	Dismissed bool      // it is not
 
 	// Either makes its promotion look like a drill's.
 	Beside  bool // it has taken writes beside another for longer than fenceDelay
-	Blinked bool // it may have, while the node was not looking
+	Blinked bool // it may have, since it was last seen Harmless more than longestBlink ago
 }
-
-func (s Sighting) writes() bool { return s.isRival() || s.Dismissed }
 
 func (s Sighting) isWatched() bool { return s.Standby && !s.Beside && !s.Blinked }
 
-// hasReached reports whether a standby is known to have followed a primary, so that their positions can be compared.
-func (s Sighting) hasReached(p Place) bool {
-	return max(s.Branch, 1) >= p.Timeline || s.Branch == 0 && s.Standby
+// sharesHistory reports whether the run, now promoted to a timeline, is known to have followed a primary, so that their positions can be compared.
+// Before the first promotion there is only one history, and without positions there is nothing to compare.
+func (s Sighting) sharesHistory(timeline uint64, primary Run) bool {
+	followed := s.Follows == primary.Started || primary.Timeline <= 1 && s.AheadOf == "" || s.Standby && s.LSN == 0
+	return followed && timeline <= primary.Timeline+1 // or it may have followed another since
 }
 
 func (s Sighting) isRival() bool { return !s.Rival.IsZero() }
@@ -60,13 +61,13 @@ func (s Sighting) isRival() bool { return !s.Rival.IsZero() }
 const (
 	// fenceDelay is how long after a promotion an operator may stop the old primary, and have that count as a failover.
 	fenceDelay = 2 * time.Second
-	// longestBlink is how long a node may have been paused or cut off, and still count a promotion as seen.
+	// longestBlink is how long a standby's last answer as such shows that its promotion is new. A node may be paused or cut off for longer.
 	longestBlink = 10 * time.Second
 )
 
 // Writers returns the other hosts that took writes when they last answered.
 func (m Memory) Writers() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.Others)), func(address string) bool { return !m.Others[address].writes() })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.Others)), func(address string) bool { return !m.Others[address].Writes })
 }
 
 // sighting returns what is known of a run, under whatever address.
@@ -122,12 +123,12 @@ func (m Memory) observe(r Report, all []Report, paused bool) Sighting {
 	if r.State != Writable {
 		return m.observeFollower(r, s, all)
 	}
-	s.Run, s.At, s.Blinked = r.Run, r.Asked, s.Blinked || r.Asked.Sub(s.At) > longestBlink
+	s.Run, s.At, s.Writes, s.Blinked = r.Run, r.Asked, true, s.Blinked || r.Asked.Sub(s.Harmless) > longestBlink
 	switch superseded := !m.isHome(r.Place) || !s.Standby && (slices.Contains(m.Former, r.Place) || m.succeeds(r.Place)); {
 	case s.Dismissed:
 		return s
 	case superseded && slices.ContainsFunc(all, func(p Report) bool { return m.isPrimary(p) && p.Asked.After(r.Asked) }):
-		return Sighting{Run: r.Run, At: r.Asked, Dismissed: true}
+		return Sighting{Run: r.Run, At: r.Asked, Writes: true, Dismissed: true}
 	case superseded, r.Address == m.Address && !s.Standby:
 		return last
 	case !s.isRival():
@@ -137,7 +138,7 @@ func (m Memory) observe(r Report, all []Report, paused bool) Sighting {
 		switch {
 		case other.State != Writable, other.Started == r.Started, m.ignores(other, r):
 		case paused || other.Stuck: // no client's row has gone there meanwhile
-			s.Rival = r.Asked
+			s.Rival, s.Harmless = r.Asked, r.Asked
 		case other.Asked.Sub(s.Rival) > fenceDelay:
 			s.Beside = true
 		}
@@ -147,17 +148,18 @@ func (m Memory) observe(r Report, all []Report, paused bool) Sighting {
 
 // observeFollower is observe for a server that takes no writes, of whose run so much is known.
 func (m Memory) observeFollower(r Report, known Sighting, all []Report) Sighting {
-	s := Sighting{Run: r.Run, At: r.Asked, Standby: r.State == Standby || known.isWatched(), LSN: r.LSN, Branch: max(known.Branch, r.Timeline)}
+	s := Sighting{Run: r.Run, At: r.Asked, Harmless: r.Asked, Standby: r.State == Standby || known.isWatched(), LSN: r.LSN, Follows: known.Follows}
 	if last := m.Others[r.Address]; last.Started == r.Started || last.LSN == r.LSN { // or it has been rebuilt
 		s.AheadOf = last.AheadOf
 	}
 	for _, p := range all {
 		// A standby that is stuck on another branch is neither exactly where the primary is, nor moves along just behind it.
-		keepsPace := r.LSN == p.LSN || 0 < known.LSN && known.LSN < r.LSN && m.LSN <= r.LSN && r.LSN <= p.LSN
+		keepsPace := r.LSN == p.LSN || m.isPrimary(p) && 0 < known.LSN && known.LSN < r.LSN && m.LSN <= r.LSN && r.LSN <= p.LSN
 		switch {
-		case m.isPrimary(p) && keepsPace:
-			s.Branch = max(s.Branch, m.Timeline)
-		case p.State == Writable && !m.isPrimary(p) && r.State == Standby && r.mayBeOf(p.Place) && m.isAhead(r, p, m.sighting(p.Run).Standby):
+		case p.State != Writable, r.State != Standby, !r.mayBeOf(p.Place), p.Started == r.Started:
+		case keepsPace && (m.isPrimary(p) || s.Follows == ""):
+			s.Follows = p.Started
+		case !m.isPrimary(p) && m.isAhead(r, p, m.sighting(p.Run).Standby):
 			s.AheadOf = p.Started
 		}
 	}

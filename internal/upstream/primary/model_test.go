@@ -191,7 +191,7 @@ func (w *world) disturbNode(n *modelNode) {
 	case lot < 2:
 		w.tell("cut node %d off from %s", name, host)
 		n.cut[host] = true
-	case lot < 3:
+	case lot < 3, lot >= 10:
 		w.tell("pause node %d", name)
 		n.paused = true
 	case lot < 5:
@@ -340,13 +340,13 @@ var brokenRules = map[string]func(*world, *Memory, *Report, *Orders){
 	},
 	"a standby that was seen long ago counts": func(_ *world, m *Memory, r *Report, _ *Orders) {
 		if s, seen := m.Others[r.Address]; seen {
-			s.At = r.Asked
+			s.Harmless = r.Asked
 			m.Others[r.Address] = s
 		}
 	},
 	"any standby has followed the primary": func(_ *world, m *Memory, r *Report, _ *Orders) {
 		if s, seen := m.Others[r.Address]; seen {
-			s.Branch = m.Timeline
+			s.Follows = m.Started
 			m.Others[r.Address] = s
 		}
 	},

@@ -28,7 +28,7 @@ func (u *Upstream) scout(ctx context.Context, address string, paused bool, works
 	r.answers[i] = u.visit(ctx, address, r.by)
 	r.answers[0].Report = Report{Run: u.Memory().Run, State: Late}
 	other, m := r.answers[i], u.Memory()
-	doubtful := other.State == Writable || other.State == Standby && max(other.Timeline, m.sighting(other.Run).Branch) < m.Timeline
+	doubtful := other.State == Writable || other.State == Standby && m.sighting(other.Run).Follows != m.Started
 	if asked := time.Now(); !doubtful || works() {
 		mark := u.LastMark()
 		r.answers[0].LSN = u.flushed()

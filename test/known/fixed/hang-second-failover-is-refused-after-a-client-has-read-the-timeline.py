@@ -30,7 +30,10 @@ def case(site):
         threading.Thread(target=work, args=[node.wire("app", "shop")], daemon=True).start()
     second.promote()
     first.stop("immediate")
-    until(lambda: node.log().count("found the primary") == 2 and node.ready(), 60)
+    assert until(lambda: len(node.taken()) == 2 or "lacks commits" in node.get("/readyz")[1], 60)
+    if len(node.taken()) == 1:  # the fence came late, and the node's own barrier has committed on the old primary meanwhile
+        console.must(f'USE "{HOST}:{second.port}"')
+    assert until(node.ready, 60)
     busy[0] = False
 
     console.must("PAUSE")
