@@ -304,7 +304,7 @@ func play(seed uint64, choose chooser, counts map[Evidence]int) string {
 	return w.fault
 }
 
-const modelSeeds = 1000
+const modelSeeds = 1500
 
 func TestNoNodeConfirmsARowOnTheWrongServer(t *testing.T) {
 	t.Parallel()
@@ -346,7 +346,9 @@ var brokenRules = map[string]func(*world, *Memory, *Report, *Orders){
 	},
 	"any standby has followed the primary": func(_ *world, m *Memory, r *Report, _ *Orders) {
 		if s, seen := m.Others[r.Address]; seen {
-			s.Follows = m.Started
+			if s.Follows = m.Started; s.Standby && r.State == Writable {
+				r.Timeline = m.Timeline + 1
+			}
 			m.Others[r.Address] = s
 		}
 	},

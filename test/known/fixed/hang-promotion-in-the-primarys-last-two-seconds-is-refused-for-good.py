@@ -18,7 +18,7 @@ def case(site):
     old.sql("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
     until(lambda: old.sql("SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'"))
     node = site.proxy(f"postgres://postgres@{HOST}:{old.port},{HOST}:{new.port}/postgres?sslmode=disable", "--connect-timeout", "2s")
-    client = node.wire()
+    client = old.wire()  # the node holds its own clients back once it has seen the promotion
     promoted = time.monotonic()
     new.promote()
     while time.monotonic() - promoted < (0 if CONTROL else 1.7):
