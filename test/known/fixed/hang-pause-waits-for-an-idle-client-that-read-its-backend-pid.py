@@ -2,9 +2,6 @@
 
 That is as long as held statements wait, so a switchover under PAUSE fails them. Breaks P100 (it returns when open ones have ended, or after 5 s).
 
-Cause: internal/session/shown.go, yieldShown. Its Sync times out, and the backend is discarded. By the time taken, it then counts
-as a statement whose link has broken, for which PAUSE waits session-silence, although only a Sync was sent.
-
 Control: the client runs SELECT 1 in place of SELECT pg_backend_pid().
 """
 
@@ -23,7 +20,7 @@ def case(site):
     link.down.clear()
     if not until(lambda: not node.ready(), 40):
         raise RuntimeError("the node has not noticed the outage")
-    time.sleep(7)  # the client gives its backend up, which takes 5 s
+    time.sleep(7)
     reply = console.query("PAUSE", timeout=20)
     expect(reply.ok, f"with one idle client, PAUSE has not returned after 20 s: {reply}")
 
