@@ -1,53 +1,39 @@
-# When the proxy's own queries fail
+# One way to send the node's own query
 
-## Problem
+**Problem.** A query of the node's own on a client's backend must survive that client's `statement_timeout`, a cancel that comes late, a default that waits for a safe snapshot,
+and a server that never answers. There were ten ways to send one. Each caller saw to some of that, four had a loop of their own, and the commonest way had no deadline.
+A caller that had read the catalog had to void the backend's mark, and one that came ahead of a statement had to test whether the request had failed.
+All of them were methods of the session, so no other package could ask anything.
 
-A session's probes and set-up run on the client's backend, under the client's timeouts and within reach of its cancels. We had treated their failure as too rare
-to matter, until [one ended a healthy session](stale-catalog.md#when-the-catalog-cannot-be-read) in CI. So a model that had not written that fix looked for the whole class.
+**Options.** Only the last was built.
 
-Its throw-away stress test ran 8 clients beside two loops of DDL, on PostgreSQL 15 and 18: plainly, with a short `statement_timeout`, with a short `lock_timeout`, with cancels,
-and serializable. Any error counted that a direct connection would not get. The last run, with all pins taken, had about 119,000 statements and no such error.
-
-## Found
-
-| Fault | How | Answer |
-|---|---|---|
-| A late cancel, while a committed `LISTEN` moved to the shared backend, ended the session | 45 times in 50 s | That move ignores cancels |
-| With `lock_timeout` and `ALTER SEQUENCE`, `currval()` gave an old value | 4 times | The probe has a lock timeout of its own, and tries again |
-| The probe waited for a lock on a sequence that the client had not touched | | It passes over one whose blocks the backend has not read |
-| A timeout in a probe ended the session, or lost `currval()` | Injected | Up to five tries |
-| A cancel or timeout hit the set-up's `DISCARD SEQUENCES`, and the client read another's `lastval()` | Injected | Below |
-| A replay failed at Parse, which skipped its `DISCARD SEQUENCES`, and then pinned the backend: the same leak | By reading, then a test | A backend that stays is cleared at once |
-| Probes, logins and the setting up of a backend waited for a safe snapshot. A login then got 57P03 | By reading, then tests | All turn `transaction_deferrable` off |
-| A statement that could not be prepared again within `lock_timeout` was taken for one that a function had deallocated | By reading, then a test | The function's `DEALLOCATE` then goes unseen instead |
-
-Real timeouts of 1 and 2 ms never hit a probe or the set-up, so those tests have a relay overwrite the query.
-
-## The set-up
-
-It travels in one packet with the client's statement, so by the time that its failure is known, the statement has run.
-
-| Option | Outcome |
+| | Result |
 |---|---|
-| Always wait for the set-up's answer | A round trip more for each transaction that follows a draw. Not built |
-| **Hold cancels back until it is answered, and wait for it only under a `statement_timeout` below a second** | Chosen. If it still fails, the backend counts as lost, and the client sees none of its answers |
+| Give other packages an interface with the ten methods | That is the session under another name, and the rules stay with the callers |
+| A function for each kind of query | The kinds combine: with arguments or without, apart or within, repeated or not |
+| One `Ask(Query)` on a line that stays with the backend | Chosen. The zero value has the safe behaviour, and each field names a reason to differ |
 
-## Failing each in turn
+**What `Ask` does.** In a transaction of its own it lifts the timeout, sets the isolation level if that could wait, and repeats after a cancel: five times, or up to 200 within a second.
+Inside a client's transaction it changes nothing. Ahead of a statement its failure becomes that statement's, and the caller gets `ErrSkipped`.
 
-That search went by chance, so a third model had the relay fail each Query, Parse, Bind and Describe of the proxy's own, in 18 scenarios, with 53200, 57014 or 55P03,
-once or repeatedly. There were 2,928 such trials before the fixes below and 4,877 after. None showed state to the next client, and none hung. It never failed an Execute, or a query halfway.
+**The limit.** It is two minutes, after which the backend is closed.
 
-| Fault | How | Answer |
+- The 5 s of other chores would end pinned clients at each stall that a direct client outlives.
+- A query ahead of a statement has none. It may wait for a migration's lock, as the statement would, and the client's cancel reaches it. The first version had a limit there too.
+- A timer closes the socket. A deadline on the socket would undo those that callers set around several queries.
+- The timer waits one more second. A node that has been paused would otherwise close a backend whose answer has long arrived.
+- The check that travels behind a request has none, since it is part of that request's round trip.
+
+**What stayed.** Messages that go among the client's and are not waited for are still queued one by one, most with the op `Hidden()`. Each of the others has something to undo or to learn.
+Two texts lift `statement_timeout` themselves: one reads that setting first, and one runs on another backend.
+
+**Cost.** Measured with `pgbench -M prepared` and four clients for each node, on PostgreSQL 18. The nodes ran at the same time on four cores of a busy machine, for six rounds.
+The figures are the node's CPU time for a transaction, as mean and range.
+
+| Build | One `SELECT` | A block of five statements |
 |---|---|---|
-| A login's `role` could not be put back after `RESET`, and the next statement ran as the login itself | The trials | The session ends |
-| A failed probe of statements skipped that of sequences, so `lastval()` was old | The trials | Both run |
-| The Describe after a `PREPARE` failed, and its declared types were lost: `1/2` gave 0, not 0.5 | The trials | It is tried again |
-| The clearing after a failed replay failed too | By reading | The session ends |
-| A cancel that came while a backend got its settings was lost | By reading | 57014 |
+| 66b5a6c3 | 69.6 µs (63.5 to 73.5) | 198 µs (175 to 212) |
+| Just before `relay` | 73.2 µs (68.5 to 77.0) | 213 µs (195 to 228) |
+| With `relay`, `output`, `check`, `durable` and `listen` | 74.9 µs (70.5 to 80.0) | 210 µs (175 to 228) |
 
-One case is left, on paper: a cancel from outside, between a probe's `DISCARD SEQUENCES` and its commit, would leave an old `currval()`.
-
-## A wrong guess
-
-The first fix for the old `currval()` gave the probe a lock timeout of 1 ms, and made 67 wrong answers in 75 s. The block counts were blamed first. The cause was
-PL/pgSQL: a handler for 55000 catches its whole class, 55P03 included, so a locked sequence read as one that had not been drawn.
+Allocations are as in 66b5a6c3: about 9 for a prepared `SELECT`, 5 for a simple one and 11 for the block. A first comparison showed 11% more CPU, but that build had cgo on.
