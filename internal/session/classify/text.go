@@ -22,7 +22,8 @@ func UnqualifiedNames(sql []byte, d sqltext.Dialect) (names []string) {
 
 var (
 	givesName      = regexp.MustCompile(`(?i)\b(create|rename|do|call)\b|\binto\s+(temp|local|global|pg_temp)`)
-	givesUnspelled = regexp.MustCompile(`(?i)\b(rename|view|sequence|serial|identity|pg_temp)\b`)
+	givesUnspelled = regexp.MustCompile(`(?i)\b(rename|view|sequence|pg_temp)\b`)
+	serialName     = regexp.MustCompile(`_seq\d*$`)
 	repeats        = regexp.MustCompile(`(?i)\b(from|using)\b`)
 	readsPages     = regexp.MustCompile(`(?i)\b(alter|create|truncate|setval|pg_sequences|pg_sequence_last_value)\b`)
 	dropsDrawn     = regexp.MustCompile(`(?is)\b(insert|merge|copy|nextval)\b.*?;\s*(drop|rollback|abort|commit|end|alter\b[^;]*\bdrop)\b`)
@@ -32,8 +33,11 @@ var (
 // MayGiveName reports whether a text may give a name to a temporary object.
 func MayGiveName(sql []byte) bool { return givesName.Match(sql) }
 
-// MayGiveUnspelledName reports whether it may do so other than by CREATE TEMP or INTO TEMP of that name.
+// MayGiveUnspelledName reports whether it may do so other than by CREATE TEMP or INTO TEMP of that name, or as a serial column's.
 func MayGiveUnspelledName(sql []byte) bool { return givesUnspelled.Match(sql) }
+
+// MayBeSerials reports whether the server could give a name to the sequence of a serial or identity column.
+func MayBeSerials(name string) bool { return serialName.MatchString(name) }
 
 // MayReturn reports whether a write may have a RETURNING clause.
 func MayReturn(sql []byte) bool { return returning.Match(sql) }

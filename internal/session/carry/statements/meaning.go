@@ -136,7 +136,7 @@ func (c *Carrier) mayHide(text *Text, st *prepared.Statement) (string, error) {
 	spelled := v.Level != plain.Owner && !v.Kinds.Has(plain.DefinesWithin) && !slices.Contains(v.Makes, plain.Unknown) &&
 		!c.createsTemporarily() && !classify.MayGiveUnspelledName(text.SQL)
 	if spelled {
-		names = slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(v.Makes, name) })
+		names = slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(v.Makes, name) && !classify.MayBeSerials(name) })
 	}
 	if len(names) == 0 {
 		return "", nil
