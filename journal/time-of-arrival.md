@@ -140,5 +140,7 @@ The same model read each test that the change had altered or dropped.
 ## What stays open
 
 A write that is not refused is late by its hold. A direct connection loses rows in the same way if its link stalls for as long: in the open case it lost 4 of 5,
-and the node as many. Under a stalled standby it loses none, since it has a backend for each client. A proxy that shares backends must hold some there. It could
-refuse every such write that has waited at all, but with more clients than backends all have. Code in other languages is not read.
+and the node 3. Under a stalled standby it loses none, since it has a backend for each client. A proxy that shares backends must hold some there. It could
+refuse every such write that has waited at all, but with more clients than backends all have.
+
+Code that the proof cannot read is not refused, or a pause would fail every call in another language. In that open case a direct client behind a stalled link lost 3 of 4 rows, and the node 3.
