@@ -84,14 +84,21 @@ func (d *dynasty) newCopy() *localpg.Server {
 	return copied
 }
 
-// succeed runs change, which makes next the primary behind the given host, and waits for the node to find it.
+// succeed runs change, which makes next the primary behind the given host. Some hosts are always silent, so the node must ask for its operator.
 func (d *dynasty) succeed(next *localpg.Server, host int, change func()) {
+	d.follow(next, host, func() {
+		change()
+		d.hosts[host].SetTarget(next.Addr)
+		d.proxy.Use(d.t, d.hosts[host].Addr())
+	})
+}
+
+// follow is succeed for a node that needs nobody.
+func (d *dynasty) follow(next *localpg.Server, host int, change func()) {
 	before := generation(d.t, d.proxy)
 	change()
 	d.primary, d.hosts = next, d.hosts[host:]
-	d.hosts[0].SetTarget(next.Addr)
 	harness.Eventually(d.t, "the node to find the primary", func() bool {
-		d.proxy.UseIfAsked(d.t, d.hosts[0].Addr())
 		return generation(d.t, d.proxy) > before && try(superuserAt(d.proxy.Addr)) == "ok"
 	})
 }
@@ -168,7 +175,8 @@ var dynastySteps = map[string]func(*testing.T, *dynasty){
 		old, standby, pinned := d.primary, d.newStandby(), superuserAt(d.proxy.Addr).Dial(t)
 		pinned.MustQuery(t, "SELECT pg_advisory_lock(1)")
 		d.hosts[1].SetTarget(standby.Addr)
-		d.succeed(standby, 1, func() {
+		harness.AwaitCheck(t, superuserAt(old.Addr)) // meanwhile the standby catches up
+		d.follow(standby, 1, func() {
 			d.console.MustQuery(t, "PAUSE")
 			harness.Must(t, pinned.Send(harness.Query("BEGIN READ WRITE; INSERT INTO t (n) VALUES (0); COMMIT")))
 			harness.Must(t, standby.Promote(t.Context()))

@@ -120,9 +120,12 @@ func (e *estate) write(allStay bool) {
 }
 
 // awaitPrimary waits until the newest process admits clients to it.
-func (e *estate) awaitPrimary() {
+// After a restart, a further host that is silent or takes writes calls for the operator.
+func (e *estate) awaitPrimary(restarted bool) {
 	harness.Eventually(e.t, "the node to reach the primary", func() bool {
-		e.UseIfAsked(e.t, e.primary.Addr)
+		if restarted && len(e.hosts) > 1 {
+			e.UseIfAsked(e.t, e.primary.Addr)
+		}
 		conn, err := pgconn.Connect(e.t.Context(), e.proxied.URL())
 		if err != nil {
 			return false
@@ -160,14 +163,14 @@ var estateSteps = map[string]func(e *estate) bool{
 		harness.Must(e.t, e.primary.Restart(e.t.Context()))
 		wantRows(e.t, shopOn(e.primary).Rows(e.t, fmt.Sprint("SELECT n FROM ledger WHERE n >= ", e.rows)))
 		console.MustQuery(e.t, "RESUME")
-		e.awaitPrimary()
+		e.awaitPrimary(true)
 		e.collect(true)
 		return true
 	},
 	"move by a reload": func(e *estate) bool {
 		e.newCluster()
 		e.apply("PAUSE; RELOAD; RESUME")
-		e.awaitPrimary()
+		e.awaitPrimary(false)
 		return false
 	},
 	"move by an upgrade": func(e *estate) bool {
@@ -194,7 +197,7 @@ var estateSteps = map[string]func(e *estate) bool{
 		harness.Must(e.t, old.Shutdown())
 		harness.Must(e.t, standby.Promote(e.t.Context()))
 		e.primary = standby
-		e.awaitPrimary()
+		e.awaitPrimary(false)
 		harness.Must(e.t, old.Restart(e.t.Context()))
 		return false
 	},
@@ -208,7 +211,7 @@ var estateSteps = map[string]func(e *estate) bool{
 			return true
 		}
 		e.Start(e.t)
-		e.awaitPrimary()
+		e.awaitPrimary(true)
 		return false
 	},
 }

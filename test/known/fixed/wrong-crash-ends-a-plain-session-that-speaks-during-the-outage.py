@@ -8,7 +8,6 @@ Control: the server crashes a moment later, when the client has no backend.
 """
 
 import threading
-import time
 
 from rig import CONTROL, expect, main, until
 
@@ -34,7 +33,7 @@ def case(site):
 
     client.must("BEGIN")
     client.query("INSERT INTO orders VALUES (-1)")
-    time.sleep(1.5)  # a crash ends the clients that have been told anything of the data since the last health check
+    server.await_check()  # a crash ends the clients that have been told anything of the data since the last health check
     link.inspect = inspect
     client.must("ROLLBACK")
     if CONTROL:

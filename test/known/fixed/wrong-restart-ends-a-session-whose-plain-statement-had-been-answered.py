@@ -10,7 +10,6 @@ Control: the server is back at once, so the look-up succeeds, and the session go
 """
 
 import threading
-import time
 
 from rig import CONTROL, expect, main, until
 
@@ -34,7 +33,7 @@ def case(site):
 
     client.must("BEGIN")
     client.query("INSERT INTO orders VALUES (-1)")
-    time.sleep(1.5)  # a crash ends the clients that have been told anything of the data since the last health check
+    server.await_check()  # a crash ends the clients that have been told anything of the data since the last health check
     link.inspect = inspect
     reply = client.query("ROLLBACK")
     if not lost.is_set() or not reply.ok:

@@ -1,6 +1,6 @@
-"""A server on a shared or mirrored disk moves to the second host, and later back. The node refuses it for good.
+"""A server on a shared or mirrored disk moves to the second host, and later back. The node follows it there, but back only on the operator's word.
 
-It was stopped cleanly each time, started after the other had stopped, and has every commit.
+At a host that the node has left, it looks the same as a stale copy that has got ahead.
 
 Who meets it: each second failover of DRBD or a SAN with both hosts listed.
 Control: it moves on to a third host.
@@ -20,8 +20,8 @@ def case(site):
         server.port = port
         server.configure()
         server.start()
-        if port == ports[0]:  # the node cannot tell it from a stale copy that has got ahead
-            assert until(node.awaits_operator, 60)
+        if port == ports[0]:
+            expect(until(lambda: "has left it" in node.get("/readyz")[1], 60), f"the node does not ask: {node.get('/readyz')}")
             node.use(server)
         followed = until(lambda found=found: node.log().count("found the primary") == found and node.ready(), 60)
         expect(followed, f"/readyz is {node.get('/readyz')}")
