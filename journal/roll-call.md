@@ -17,7 +17,7 @@ Dates of promotions, seals, the wait for recoveries, both lists on disk and the 
 | The roll call, and nobody answers it | 0 | 115 |
 | The roll call, and an operator who sends `USE` when asked (156 times) | 0 | 438 |
 
-That is the price: these runs nearly always have a host down, or two that take writes, and have no second node. A lone node, or a primary, that restarts beside a dead host needs the operator or `upstream-fenced`. A listed drill stops all writes.
+Both rows of the roll call are from before the reader's finds below, which only made it stricter. That is the price: these runs nearly always have a host down, or two that take writes, and have no second node. A lone node, or a primary, that restarts beside a dead host needs the operator or `upstream-fenced`. A listed drill stops all writes.
 
 ## A peer's word
 
@@ -33,7 +33,7 @@ or has been given further hosts by a reload, holds the lock only once those have
 
 ## What the model found
 
-`model_test.go` has three servers and three nodes, and a roll call there takes time, so that things happen in the middle of it. It also runs eight versions that each lack a rule, and must catch them all.
+`model_test.go` has three servers and three nodes, and a roll call there takes time, so that things happen in the middle of it. It also runs eight versions that each lack a rule, and must catch them all. CI plays 1,500 seeds, and 60,000 passed once.
 
 | Wrong guess | What happened | Rule now |
 |---|---|---|

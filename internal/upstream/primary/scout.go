@@ -25,6 +25,7 @@ func (u *Upstream) scout(ctx context.Context, address string, paused bool, works
 	if i <= 0 || r.answers[0].Address != r.primary || !u.chooses() {
 		return
 	}
+	before := u.Memory().Progress // which a standby that keeps pace has reached when it answers
 	r.answers[i] = u.visit(ctx, address, r.by)
 	r.answers[0].Report = Report{Run: u.Memory().Run, State: Late}
 	other, m := r.answers[i], u.Memory()
@@ -37,7 +38,9 @@ func (u *Upstream) scout(ctx context.Context, address string, paused bool, works
 	u.choosing.Lock()
 	defer u.choosing.Unlock()
 	if u.Generation() == r.generation {
-		u.note(ctx, u.Memory().note(r.reports(), paused))
+		m = u.Memory()
+		m.Progress = before
+		u.note(ctx, m.note(r.reports(), paused))
 	}
 }
 
