@@ -55,6 +55,7 @@ A model that was asked to break it did so in these ways, on real servers.
 | A restored primary is refused, and then its log grows past its standby's | The objection was not remembered | It holds for that run |
 | With `upstream-fenced`, a drill that the node had seen was taken at the primary's restart | The promise counted even after it had been seen broken | It does not |
 | A node with a shorter list, or `upstream-fenced`, took a restored primary and then vouched for it | A witness outranked a standby that was ahead | Only one on an older timeline |
+| A restore that the node saw in recovery was taken, though its standby was far ahead | The fix for the second row had excused any promoted server | Only one at another host, with all commits |
 | The true primary is unlisted, and its standby still shows the old timeline | A standby's control file is minutes behind, and nothing else tells a role without rights | A condition in the manual. So are a promotion in a `PAUSE`, and one of the standby that commits need, which must count as failovers |
 
 ## A crash looks like a restore

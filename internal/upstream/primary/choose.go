@@ -174,7 +174,7 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 			late = fmt.Errorf("%s takes writes, but %s has connect-timeout to answer; wait, or %w", c.Address, r.Address, ErrNeedsOperator)
 		case !r.answers():
 			silent = append(silent, r.Address)
-		case r.State != Writable && m.isAhead(r, c, seen.Standby), lacks && m.hasConfirmed(r, !seen.Standby && c.Timeline == m.Timeline):
+		case r.State != Writable && m.isAhead(r, c), lacks && m.hasConfirmed(r, m.isAtPrimary(c) || !seen.Standby && c.Timeline == m.Timeline):
 			ahead = lacksRows(c, r)
 		}
 	}
@@ -205,12 +205,13 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 }
 
 // isAhead reports whether a server that takes no writes has rows that the candidate lacks, as when that is back with an old or empty disk.
-// A promotion may leave a standby on the old timeline with a longer log.
-func (m Memory) isAhead(r, c Report, watched bool) bool {
+// A failover that has all commits may leave a standby on the old timeline with a longer log. A restore passes through recovery too.
+func (m Memory) isAhead(r, c Report) bool {
 	if !r.mayBeOf(c.Place) {
 		return r.State == Standby && c.System != m.System
 	}
-	return r.succeeds(c.Place) || r.State == Standby && c.LSN != 0 && r.LSN > c.LSN && (!watched || r.Timeline == c.Timeline)
+	failover := m.sighting(c.Run).Standby && m.Address != "" && !m.isAtPrimary(c) && !c.Resumed.lacks(m.Confirmed)
+	return r.succeeds(c.Place) || r.State == Standby && c.LSN != 0 && r.LSN > c.LSN && (!failover || r.Timeline == c.Timeline)
 }
 
 // hasConfirmed reports whether a server that takes no writes has the commits that the node has seen. Beside a promoted candidate,

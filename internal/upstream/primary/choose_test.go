@@ -99,6 +99,10 @@ var stories = map[string]string{
 		a:writable,lsn=200,witnessed b:standby => lacks rows
 		fenced a:writable,lsn=200 b:silent => lacks rows
 		a:writable,lsn=200 b:standby,run=rebuilt,lsn=200 => a`,
+	"a restore that is seen in recovery": `
+		a:writable b:standby => a
+		a:standby,run=restored,lsn=40 b:standby => <nil>
+		a:writable,run=restored,tl=2,lsn=50 b:standby => lacks rows`,
 	"a standby that has not followed": `
 		a:writable,tl=2 b:standby,lsn=90 => a
 		a:writable,tl=2,lsn=120 b:standby,lsn=110 => a

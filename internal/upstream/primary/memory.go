@@ -159,7 +159,7 @@ func (m Memory) observeFollower(r Report, known Sighting, all []Report) Sighting
 		case p.State != Writable, r.State != Standby, !r.mayBeOf(p.Place), p.Started == r.Started:
 		case keepsPace && (m.isPrimary(p) || s.Follows == ""):
 			s.Follows = p.Started
-		case !m.isPrimary(p) && m.isAhead(r, p, m.sighting(p.Run).Standby):
+		case !m.isPrimary(p) && m.isAhead(r, p):
 			s.AheadOf = p.Started
 		}
 	}
