@@ -37,3 +37,7 @@ The figures are the node's CPU time for a transaction, as mean and range.
 | With `relay`, `output`, `check`, `durable` and `listen` | 74.9 µs (70.5 to 80.0) | 210 µs (175 to 228) |
 
 Allocations are as in 66b5a6c3: about 9 for a prepared `SELECT`, 5 for a simple one and 11 for the block. A first comparison showed 11% more CPU, but that build had cgo on.
+
+**Open: passing through takes about 7% more CPU than in 66b5a6c3.** Most of that came before these packages. A later run of 34 s under a profiler gave 93.8 and 100.3 µs for the `SELECT`,
+at 4% fewer transactions. No single cause shows. About half is in taking a backend, spread over the pool's ledger, `suits` and `RedateAhead`; none of those adds over 1 µs.
+`pipeline.Reply` adds about as much, perhaps because it copies an op to read its type. The commits were not bisected, and nothing was tried against it.
