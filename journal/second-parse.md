@@ -73,5 +73,12 @@ A client called the function under UTC, set `Asia/Tokyo`, and called it again. P
 | Direct | 600 temporary tables | 1577890800 |
 | Node | Nothing | 1577890800 |
 
-The node's answer is also that of any new session. A refusal would last until the client left, since no driver prepares a function again. The same holds for a query's `'now'`,
-and for unreadable code that makes a temporary table and executes a prepared statement in one call.
+The node's answer is also that of any new session. A refusal would last until the client left, since no driver prepares a function again.
+
+Three more stay:
+
+| Case | Why it is no error | Directly, on 15 to 18 |
+|---|---|---|
+| `wrong-prepared-querys-now-is-read-anew-while-pins-are-scarce` | Drivers keep such queries, and most would then fail at each use | The time is read anew after another session's `CREATE SCHEMA` |
+| `loss-unreadable-code-sends-a-prepared-insert-to-its-temporary-table` | No query of the node's fits inside the call. It would have to refuse all unreadable code to a client that has statements and has had a temporary table | The row goes to the temporary table if that command comes during the call |
+| `wrong-lastval-survives-a-hidden-discard-behind-a-closed-catalog` | All statements are unreadable there, so each would end the values from other backends | Always 55000. The node's answer is the client's own last ID |
