@@ -72,6 +72,8 @@ Its first form ended clients for the errors that they got during the outage, so 
 With a sole synchronous standby, nobody is ended now if the primary has recovered all that this had received while it was down. Its position afterwards would not do, since it soon has the new run's log.
 Treating that reading as one more check still ended 6 clients under the race detector, whose replies had left the node late.
 What is left is a copy that was worked on beside the running primary, got ahead of it, and crashed. Only a seal could show that.
+So is a listed standby that is not the synchronous one: without `pg_monitor`, neither server tells who streams from whom.
+Either could be closed by ending clients at every crash, or at every synchronous failover, as direct ones are ended. That would cost all users their connections for the sake of two rare setups, and no further row would be saved.
 
 ## A killed node's statement
 
