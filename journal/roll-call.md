@@ -71,6 +71,8 @@ A client stayed connected when the primary came back from a snapshot of a moment
 Its first form ended clients for the errors that they got during the outage, so only replies that show data count now. It also ended 96 to 151 clients in a round of the fault campaign.
 With a sole synchronous standby, nobody is ended now if the primary has recovered all that this had received while it was down. Its position afterwards would not do, since it soon has the new run's log.
 Treating that reading as one more check still ended 6 clients under the race detector, whose replies had left the node late.
+Keeping only the latest reading let a slow answer, which had the new run's log, replace a good one. That may be why one node ended 73 and 130 clients in two campaigns on a full machine. All readings are now kept.
+A node that gets none before the standby streams again still cannot tell.
 What is left is a copy that was worked on beside the running primary, got ahead of it, and crashed. Only a seal could show that.
 So is a listed standby that is not the synchronous one: without `pg_monitor`, neither server tells who streams from whom.
 Either could be closed by ending clients at every crash, or at every synchronous failover, as direct ones are ended. That would cost all users their connections for the sake of two rare setups, and no further row would be saved.

@@ -29,9 +29,9 @@ type milestone struct {
 type history struct {
 	of       Run
 	tally    tally
-	flushed  uint64 // at the latest check
-	received uint64 // see noteStandby
-	rewinds  uint64 // how many primaries have lacked what a check had seen
+	flushed  uint64   // at the latest check
+	received receipts // see noteStandby
+	rewinds  uint64   // how many primaries have lacked what a check had seen
 
 	checks            atomic.Uint64
 	latest, preceding milestone
@@ -89,7 +89,7 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 	}
 	p.Confirmed, p.Alive = p.Position, time.Now()
 	h.of, h.flushed, h.snapshot, h.tally = next.Run, 0, "", tally{}
-	h.received, h.preceding, h.latest = 0, milestone{}, milestone{next.Resumed.LSN, h.nextMoment()}
+	h.received, h.preceding, h.latest = nil, milestone{}, milestone{next.Resumed.LSN, h.nextMoment()}
 	return rewound
 }
 
@@ -106,7 +106,7 @@ func (h *history) lostSince(p Progress, seen Sighting, next answer, soleStandby 
 		return 0
 	case promoted && !seen.sharesHistory(next.Timeline, h.of): // its log may be longer, and of another branch
 		return always
-	case next.Place == h.of.Place && next.Born.After(p.Alive) && 0 < h.received && h.received <= next.Resumed.LSN:
+	case next.Place == h.of.Place && next.Born.After(p.Alive) && h.received.areWithin(next.Resumed.LSN, next.Born):
 		return 0
 	case next.Resumed.Clean && h.latest.lsn != 0 && h.latest.lsn <= next.Resumed.LSN: // it was shut down, with all that it had
 		return 0
@@ -128,18 +128,44 @@ func (u *Upstream) hasSoleStandby() bool {
 }
 
 // noteStandby notes how much such a standby has received since the primary failed, if it has run since before that.
-// A reading from while the primary was down is kept in place of one that may include its next run's log.
 func (u *Upstream) noteStandby(reports []Report) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	h, m := &u.history, u.memory
-	restarted := slices.ContainsFunc(reports, func(r Report) bool { return r.State == Writable && r.Started != m.Started })
 	for _, r := range reports {
 		follows := r.State == Standby && r.System == m.System && r.Born.Before(m.Alive) && 0 < m.LSN && m.LSN <= r.LSN
-		if follows && u.hasSoleStandby() && (!restarted || h.received == 0) {
-			h.received = r.LSN
+		if follows && u.hasSoleStandby() {
+			h.received = h.received.with(receipt{r.LSN, r.Answered})
 		}
 	}
+}
+
+// receipt is how much of the log a standby had at one time.
+type receipt struct {
+	lsn uint64
+	at  time.Time
+}
+
+// receipts are in the order of the log.
+type receipts []receipt
+
+func (rs receipts) with(r receipt) receipts {
+	const most = 64
+	if len(rs) > 0 && r.lsn <= rs[len(rs)-1].lsn {
+		return rs
+	}
+	return append(rs[max(0, len(rs)-most+1):], r)
+}
+
+// areWithin reports whether a run that began at born has recovered, up to lsn, all that the standby had from the one before.
+// A later receipt may include the new run's log, so the last before born counts, or else the first.
+func (rs receipts) areWithin(lsn uint64, born time.Time) bool {
+	for i, r := range slices.Backward(rs) {
+		if i == 0 || r.at.Before(born) {
+			return r.lsn <= lsn
+		}
+	}
+	return false
 }
 
 // pass takes what a check has read. While no transaction ends, the log that a successor needs does not grow.
@@ -183,7 +209,7 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if h := &u.history; q.err == nil && c.Generation == u.Generation() && moment > h.latest.before {
-		u.memory.Alive, h.received = began, 0
+		u.memory.Alive, h.received = began, nil
 		h.advance(&u.memory.Position, now, row[2] == "t" && row[3] != h.snapshot)
 		h.pass(milestone{now.LSN, moment}, row[3])
 	}

@@ -1,6 +1,9 @@
 package primary
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestOnlyLostCommitsAreARewind(t *testing.T) {
 	type check struct {
@@ -27,6 +30,30 @@ func TestOnlyLostCommitsAreARewind(t *testing.T) {
 		}
 		if got := (Resumption{Position: c.resumed}).lacks(kept); got != c.want {
 			t.Errorf("%s: got %t", name, got)
+		}
+	}
+}
+
+func TestStandbysReceiptFromTheNextRunHidesNoEarlierOne(t *testing.T) {
+	const recovered = 100
+	born := time.Now()
+	before, after := born.Add(-time.Second), born.Add(time.Second)
+	for name, c := range map[string]struct {
+		taken []receipt
+		want  bool
+	}{
+		"none":                               {nil, false},
+		"one in the outage, one too late":    {[]receipt{{100, before}, {120, after}}, true},
+		"one in the recovery, one too late":  {[]receipt{{100, after}, {120, after}}, true},
+		"only one that is too late":          {[]receipt{{120, after}}, false},
+		"the old run went on past the first": {[]receipt{{90, before}, {110, before}, {110, after}}, false},
+	} {
+		var rs receipts
+		for _, r := range c.taken {
+			rs = rs.with(r)
+		}
+		if got := rs.areWithin(recovered, born); got != c.want {
+			t.Errorf("%s: %v", name, got)
 		}
 	}
 }
