@@ -104,18 +104,26 @@ var (
 
 const nextvalOID = 1574
 
+var timeOIDs = []uint32{pgtype.TimestampOID, pgtype.TimestamptzOID, pgtype.TimeOID, pgtype.TimetzOID}
+
 // treeOrigins is readOrigins for a parsed definition. Its columns are numbers, and the functions that are not built in OIDs.
 func treeOrigins(text string) (o origins) {
 	root, _ := catalog.ParseTree(text)
-	var long, short bool
+	var times, long int // that it reads, and that it keeps only the minute of, or less
+	var short bool
 	for nodes := []*catalog.Node{root}; root != nil && len(nodes) > 0; nodes = append(nodes[1:], nodes[0].Items...) {
 		n := nodes[0]
 		switch oid, result := n.Get("funcid").Number(), n.Get("funcresulttype").Number(); {
 		case n.Word == "VAR":
 			o.columns = append(o.columns, n.Get("varattno").Word)
+			if slices.Contains(timeOIDs, n.Get("vartype").Number()) {
+				times++
+			}
 		case n.Word == "CONST":
 			word, _ := treeValue(n).constant()
-			long, short = long || longStep.MatchString(word), short || shortStep.MatchString(word)
+			if short = short || shortStep.MatchString(word); longStep.MatchString(word) {
+				long++
+			}
 		case n.Word == "SQLVALUEFUNCTION" && n.Get("op").Number() <= lastClockOperation && n.Get("type").Number() != pgtype.DateOID:
 			if o.timing |= clocked; n.Get("typmod").Word != "-1" {
 				o.timing |= rounded
@@ -126,14 +134,14 @@ func treeOrigins(text string) (o origins) {
 		case oid == nextvalOID, result == pgtype.UUIDOID && len(n.Get("args").Items) == 0:
 			o.timing |= unique
 		case result == pgtype.DateOID:
-			long = true
+			long++
 		case isOwn(oid):
 			o.names = append(o.names, strconv.Itoa(int(oid)))
 		default:
 			o.timing |= rounded
 		}
 	}
-	if long && !short {
+	if long >= max(times, 1) && !short {
 		o.timing |= coarse
 	}
 	return o
