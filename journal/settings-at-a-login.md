@@ -63,3 +63,15 @@ the catalog, as each does in its first transaction: to pin for that is to share 
 One trace is left in the second case. While another session holds an older snapshot, a scan counts the dead index entry (1, against 0 with no such snapshot).
 To rely on it, the node would keep a second connection in a transaction around every login. We did not build that: the fault needs two commands within one login's few milliseconds.
 `own-backend` is exact in both cases. [Earlier attempts](what-the-server-does-not-show.md) have more.
+
+## The changed tests
+
+A model that did not write these changes read each against its old text.
+
+- wrong-client-from-before-a-roles-time-zone: agreed. Only 57P01 is accepted, and not in the control; any other error, or the old zone, fails. It now waits up to 60 s for the reload to show, where the open case waited 3 s. That is the control's patience, so it no longer bounds how long the old zone lasts. A direct connection stays connected here, so this is a clear error and not the same service.
+- hang-two-roles-see-two-versions: weaker, and agreed. Direct clients cost 40 backends and could not pass the old bound of 20. The new one has the same slack of 20, and fails at two backends for each client. The control keeps the old bound.
+- wrong-projection-is-old-for-seconds: stricter; its old check is intact.
+
+Nothing was dropped that a direct connection passes under an equal fault.
+
+Another reader's find stays open: if the later default holds for the node's own login too, the configuration cannot be read, and any reload ends the older clients.
