@@ -150,7 +150,7 @@ Code that the proof cannot read is not refused, or a pause would fail every call
 - **A needless refusal.** `NEW.k` was taken for the column `k` of any table that the trigger wrote, so a time in a log's row seemed to reach another table's key. It showed in one generated seed, when the machine held a write.
   `NEW` and `EXCLUDED` now stand only for writes that have such a row. We then ran the generated tests and the cases on a build in which every write counts as held for 2 s. It refused 11 of 60 mixtures and one case;
   the two that we read have a real guard or a key made of the time.
-- **Two silent losses.** A key of `date_trunc('day', at)` and `at::time(0)` passed for coarse, and no plan judges an exclusion constraint. Each is now refused when held (`loss-late-transaction-under-a-split-time-or-an-exclusion`).
-  No second reader has tried to break these two mends.
+- **Silent losses.** A key of `date_trunc('day', at)` and `at::time(0)` passed for coarse, and no plan judges an exclusion constraint. Each is now refused when held (`loss-late-transaction-under-a-split-time-or-an-exclusion`).
+  A third was a domain's own default, which the proof did not follow. No second reader has tried to break these mends.
 - `TestLateWriteIsRefusedWhereItsTimeDecides` now sends its `BEGIN` within the pause, since a pause waits for an earlier one. A model that did not write that agrees: the verdicts are the same.
 - **Not explained:** `TestUpsertsOfAKeySeeEachOthersTimesAsOlder` once counted 20 hits of 21, on a starved machine and before times of arrival. 80 runs did not repeat it. Two transactions that passed through may have begun in one microsecond.
