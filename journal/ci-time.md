@@ -2,7 +2,7 @@
 
 **Problem.** `.ci/run` took 25 minutes on 32 cores, and should take at most 13. A review found that it mostly waited. That was half true: it also needs about 350 minutes of CPU.
 
-All figures are from a machine that other work kept at a load average of 40 to 250. So CPU times are high, and wall times are upper bounds.
+Unless they say otherwise, the figures are from a machine that other work kept at a load average of 40 to 250. So CPU times are high, and wall times are upper bounds.
 
 ## Where the CPU goes
 
@@ -51,9 +51,26 @@ Tests differ too much for one number: a session script keeps two cores busy, and
 | `STRATEGY FILE_COPY` for new databases | 224 s in place of 238 on scripts; 33.6 in place of 33.7 on merging | Within the noise |
 | Never dropping a database; `max_connections` 300; `shared_buffers` 32 MB | 229, 228 and 250 s in place of 238 | The same. We had guessed that each drop's signal to all backends was dear |
 | `GOGC=400` | 33.2 s in place of 33.7 | The same |
-| Huge pages for the servers' heaps: `glibc.malloc.hugetlb=1`, with high thresholds for trimming and `mmap` | 31.8 s in place of 33.7, and half the page faults | Tried on one sample only. It is the next thing to take |
+| Huge pages for the servers' heaps: `glibc.malloc.hugetlb=1`, with high thresholds for trimming and `mmap` | 31.8 s in place of 33.7, and half the page faults | A second sample gained 4%; see below |
 
 Two scripts take 720 s of CPU together, since they hunt a race for a fixed time: `wrong-now-of-a-copied-row-is-later-than-its-commit` and `wrong-listen-in-a-transaction-reorders-notifications-on-19`.
+
+## Whole runs: the target is missed
+
+| Commit | Other work on the machine | Seconds | Result |
+|---|---|---|---|
+| 2aa94125 | Much | 1,081 | Red: four tests |
+| cfec7439 | Little | 999 | Red: five tests |
+| 1692a90a | Hardly any | 942 | Green |
+
+The last used 23,200 s of CPU without the scripts' servers, which is 12 minutes of 32 cores. So 13 minutes need about a fifth less CPU, and no ordering will do it. `test-long` has half.
+
+In the second run, 15% of the CPU was idle while 140 threads could run, a `PAUSE` took 7 s, and two cases of `TestCopy` failed. This kernel shares the cores among sessions, and each process of PostgreSQL is one.
+So all nodes and tests together had the weight of one backend. Each now has a session of its own. In the third run, samples showed 5 to 12% idle, and those cases passed. We did not time that change alone.
+
+Three more trials, side by side on one sample of merging that cost 77 s of CPU: skipping regular expressions that cannot match, 78; that with higher thresholds for `malloc`, 76; and with huge pages too, 74. None was kept.
+
+**Chance failures that remain possible.** Eleven seeds of `TestGeneratedMixtures` and one case of counters fail if the machine holds one of their writes for a second, since that is then refused. No run has shown it.
 
 ## A chance failure that was a bug
 

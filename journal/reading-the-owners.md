@@ -23,7 +23,7 @@ A model that did not write the changes read them, and compared a node with direc
 | `currval()` gets 55000 behind a trigger with dynamic SQL | Open, as the price of the fix for a hidden `DISCARD SEQUENCES` |
 | Any reload ends a client from before a default that also holds for the node's own login | Open |
 
-Both builds also differ from a direct connection in two ways that got no case here. Under `exit_on_error`, some misplaced transaction commands get 08007 or leave the session open.
+Both builds also differ from a direct connection in two ways, which are now open cases. Under `exit_on_error`, some misplaced transaction commands get 08007 or leave the session open.
 And `pg_prepared_statements` shows a `PREPARE` without the rest of its Query.
 
 ## Changed tests
