@@ -62,8 +62,9 @@ Two scripts take 720 s of CPU together, since they hunt a race for a fixed time:
 | 2aa94125 | Much | 1,081 | Red: four tests |
 | cfec7439 | Little | 999 | Red: five tests |
 | 1692a90a | Hardly any | 942 | Green |
+| 7b7901af | None | 862 | Red: one campaign, whose judge was wrong |
 
-The last used 23,200 s of CPU without the scripts' servers, which is 12 minutes of 32 cores. So 13 minutes need about a fifth less CPU, and no ordering will do it. `test-long` has half.
+The third used 23,200 s of CPU without the scripts' servers, which is 12 minutes of 32 cores. So 13 minutes need a tenth to a fifth less CPU, and no ordering will do it. `test-long` has half.
 
 In the second run, 15% of the CPU was idle while 140 threads could run, a `PAUSE` took 7 s, and two cases of `TestCopy` failed. This kernel shares the cores among sessions, and each process of PostgreSQL is one.
 So all nodes and tests together had the weight of one backend. Each now has a session of its own. In the third run, samples showed 5 to 12% idle, and those cases passed. We did not time that change alone.

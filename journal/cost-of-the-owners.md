@@ -70,3 +70,18 @@ Each median rate is within the release's own spread. But that is wide only throu
 That is probably real, and fits [a profile of the select](own-queries.md). These two were not profiled. One guess is the look at a late write, which each of these gets, since 1,000 clients wait for 32 backends.
 
 The mixed application still has a tenth more backends and a higher p99. On both builds it runs at 0.4 of direct connections.
+
+## A later run, on a busy host
+
+66b5a6c3 and 7b7901af in turn, in thousands a second. The host withheld up to 16 of the 32 cores, differently in each run, so this shows only that all twelve audits were clean.
+
+| Load | 66b5a6c3 | 7b7901af |
+|---|---|---|
+| Main job | 181, 41, 89 | 188, 62, 130 |
+| Mixed application, seed 631 | 11.4, 5.4, 8.2 | 6.2, 5.1, 7.3 |
+| Prepared select | 30, 16, 24 | 11, 17, 23 |
+| Simple select | 38, 20, 31 | 15, 27, 32 |
+| Insert in a transaction | 14.2, 9.0, 10.1 | 4.8, 8.4, 10.3 |
+| TPC-B | 6.3, 2.8, 3.7 | 1.6, 2.8, 4.5 |
+| PL/pgSQL call | 11.1, 4.8, 7.6 | 4.2, 7.2, 8.2 |
+| Seconds for which the processors waited | 2, 508, 188 | 384, 421, 103 |

@@ -48,3 +48,7 @@ It is looser than it need be in one way: the same excuse covers a full disk with
 **The process IDs'.** As strict, with two mends by the reader. The case of askers beside other clients had gone from 18 transactions at once to one; it now holds all that the pins leave, and demands the exact cap.
 Another waited out a pin that is no longer given up. Six cases vouch for the function. A direct connection passes one of those unvouched, with 30 clients; a node with 24 backends must refuse some.
 The dropped `TestStoredProcessIDCostsNoBackend` demanded the bug.
+
+**A second change to the judge: agreed.** In one run of CI, 12 rows that a flush had carried got 57P01 after a crash with no standby, and the audit was clean. A flush that is rolled back parks its rows again, and their clients are then ended like any other.
+The judge now excuses such a row too, and the audit demands that it is not stored. Another model found no path by which an uncertain row gets 57P01. The run's log does not show how that flush ended, so the cause is inferred.
+The witness does not record outcomes, so a wrong 57P01 shows only if its row was stored.

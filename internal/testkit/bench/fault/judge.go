@@ -60,9 +60,10 @@ func (e event) explains(f failure) bool {
 	return f.route != unsent || e.kind.reach == silencesLinks || e.kind.reach == silencesPrimary
 }
 
-// dismisses reports whether the node has ended a client that a crash may have misled, before its request was sent.
+// dismisses reports whether the node has ended a client that a crash may have misled, while its request waited there.
+// A row of a flush that was rolled back waits again, though a link has carried it. The audit demands that it is not stored.
 func (e event) dismisses(f failure) bool {
-	return e.alone && e.kind.reach == breaksPrimary && f.Code == shuttingDown && f.route == unsent
+	return e.alone && e.kind.reach == breaksPrimary && f.Code == shuttingDown && f.route != sentAlone
 }
 
 // judge finds the fault that explains each failure in the log. It rewrites the
