@@ -49,11 +49,13 @@ func (c *pgbenchCmd) Run(ctx context.Context) (err error) {
 	if c.PgBouncer == "" {
 		return c.compare(ctx, bench, node, pgbench.Target{Name: "direct", Addr: local.Direct, Clients: c.Backends})
 	}
-	other, err := pgbench.StartPgBouncer(ctx, c.PgBouncer, local, c.Processes, c.Backends, c.Clients)
+	other, err := local.StartPgBouncer(ctx, cluster.PgBouncerOptions{
+		Program: c.PgBouncer, Processes: c.Processes, Backends: c.Backends, Clients: c.Clients, Roles: []string{pgbench.Role},
+	})
 	if err != nil {
 		return err
 	}
-	return errors.Join(c.compare(ctx, bench, node, other.Target), other.Stop())
+	return errors.Join(c.compare(ctx, bench, node, pgbench.Target{Name: "pgbouncer", Addr: other.Addr, Clients: c.Clients, PIDs: other.PIDs}), other.Stop())
 }
 
 func (c *pgbenchCmd) compare(ctx context.Context, bench *pgbench.Bench, node, other pgbench.Target) error {

@@ -21,8 +21,8 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
 )
 
-// app names the role that runs the loads, which is no superuser, and its database.
-const app = "app"
+// Role names the role that runs the loads, which is no superuser, and its database.
+const Role = "app"
 
 // Load is a script of pgbench's.
 type Load struct {
@@ -71,7 +71,7 @@ type Bench struct {
 // Open fills a new database.
 func Open(ctx context.Context, c *cluster.Cluster, scale int) (*Bench, error) {
 	b, url := &Bench{c, scale}, urlAt(c.Database.Addr)
-	if err := workload.Exec(ctx, c.URL, "CREATE ROLE "+app+" LOGIN IN ROLE pg_checkpoint", "CREATE DATABASE "+app+" OWNER "+app); err != nil {
+	if err := workload.Exec(ctx, c.URL, "CREATE ROLE "+Role+" LOGIN IN ROLE pg_checkpoint", "CREATE DATABASE "+Role+" OWNER "+Role); err != nil {
 		return nil, err
 	}
 	if out, err := b.command(ctx, "--initialize", "--init-steps=dtGvp", fmt.Sprint("--scale=", scale), url).CombinedOutput(); err != nil {
@@ -81,7 +81,7 @@ func Open(ctx context.Context, c *cluster.Cluster, scale int) (*Bench, error) {
 }
 
 func urlAt(addr string) string {
-	return fmt.Sprintf("postgres://%s@%s/%[1]s?sslmode=disable", app, addr)
+	return fmt.Sprintf("postgres://%s@%s/%[1]s?sslmode=disable", Role, addr)
 }
 
 func (b *Bench) command(ctx context.Context, args ...string) *exec.Cmd {

@@ -1,4 +1,4 @@
-package pgbench
+package cluster
 
 import (
 	"context"
@@ -10,39 +10,50 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/cluster"
-	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 )
 
 // PgBouncer is processes in transaction mode that share one port.
 type PgBouncer struct {
-	Target
+	Addr string
+	PIDs []int
+
 	dir       string
 	processes []*localpg.Process
 }
 
+// PgBouncerOptions describe a PgBouncer.
+type PgBouncerOptions struct {
+	Program   string
+	Processes int
+	Backends  int      // for each role and database, which the processes divide
+	Clients   int      // at most, on each process
+	Roles     []string // that may log in, by trust
+}
+
 const pgBouncerConfig = `[databases]
-%[1]s = host=%[2]s port=%[3]s
+* = host=%s port=%s
 [pgbouncer]
 listen_addr = 127.0.0.1
-listen_port = %[4]d
+listen_port = %d
 listen_backlog = 4096
 so_reuseport = 1
 unix_socket_dir =
 auth_type = trust
-auth_file = %[5]s
+auth_file = %s
 pool_mode = transaction
-default_pool_size = %[6]d
-max_client_conn = %[7]d
+default_pool_size = %d
+max_client_conn = %d
 max_prepared_statements = 200
 log_connections = 0
 log_disconnections = 0
 `
 
-// StartPgBouncer starts the program so many times, on the processors of a cluster's proxies. They divide the backends.
-func StartPgBouncer(ctx context.Context, program string, c *cluster.Cluster, processes, backends, clients int) (_ *PgBouncer, err error) {
-	if processes < 1 || backends%processes != 0 {
+// StartPgBouncer starts PgBouncer in front of the database, on the processors of the cluster's proxies.
+func (c *Cluster) StartPgBouncer(ctx context.Context, o PgBouncerOptions) (_ *PgBouncer, err error) {
+	if o.Processes < 1 || o.Backends%o.Processes != 0 {
 		return nil, errors.New("PgBouncer's processes must divide the backends")
 	}
 	host, serverPort, err := net.SplitHostPort(c.Direct)
@@ -53,7 +64,7 @@ func StartPgBouncer(ctx context.Context, program string, c *cluster.Cluster, pro
 	if err != nil {
 		return nil, err
 	}
-	b := &PgBouncer{Target: Target{Name: "pgbouncer", Addr: fmt.Sprint("127.0.0.1:", port), Clients: clients}}
+	b := &PgBouncer{Addr: fmt.Sprint("127.0.0.1:", port)}
 	if b.dir, err = os.MkdirTemp("", "pgbouncer"); err != nil {
 		return nil, err
 	}
@@ -62,20 +73,24 @@ func StartPgBouncer(ctx context.Context, program string, c *cluster.Cluster, pro
 			err = errors.Join(fmt.Errorf("start PgBouncer: %w", err), b.Stop())
 		}
 	}()
+	var roles []byte
+	for _, role := range append([]string{localpg.Superuser}, o.Roles...) {
+		roles = fmt.Appendf(roles, "%q \"\"\n", role)
+	}
 	users, config := filepath.Join(b.dir, "users"), filepath.Join(b.dir, "pgbouncer.ini")
 	if err := errors.Join(
-		os.WriteFile(users, fmt.Appendf(nil, "%q \"\"\n", app), 0o600),
-		os.WriteFile(config, fmt.Appendf(nil, pgBouncerConfig, app, host, serverPort, port, users, backends/processes, clients), 0o600),
+		os.WriteFile(users, roles, 0o600),
+		os.WriteFile(config, fmt.Appendf(nil, pgBouncerConfig, host, serverPort, port, users, o.Backends/o.Processes, o.Clients+1), 0o600),
 	); err != nil {
 		return nil, err
 	}
-	argv := []string{program, "--quiet", config}
+	argv := []string{o.Program, "--quiet", config}
 	if os.Geteuid() == 0 { // as which it refuses to run
 		argv = append(argv, "--user", "nobody")
 	}
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
-	for range processes {
+	for range o.Processes {
 		cmd := c.Layout.Proxies.Command(argv...)
 		cmd.Stderr = os.Stderr
 		process, err := localpg.Spawn(cmd)
@@ -83,11 +98,19 @@ func StartPgBouncer(ctx context.Context, program string, c *cluster.Cluster, pro
 			return nil, err
 		}
 		b.processes, b.PIDs = append(b.processes, process), append(b.PIDs, process.Pid)
-		if err := process.Await(ctx, func(ctx context.Context) error { return workload.Exec(ctx, urlAt(b.Addr)) }); err != nil {
+		if err := process.Await(ctx, b.checkReady); err != nil {
 			return nil, err
 		}
 	}
 	return b, nil
+}
+
+func (b *PgBouncer) checkReady(ctx context.Context) error {
+	conn, err := pgconn.Connect(ctx, fmt.Sprintf("postgres://%s@%s/%[1]s?sslmode=disable", localpg.Superuser, b.Addr))
+	if err != nil {
+		return err
+	}
+	return conn.Close(ctx)
 }
 
 // Stop ends the processes.
