@@ -19,6 +19,7 @@ type commands struct {
 	Run     runCmd     `cmd:"" help:"Run one scenario, given by flags."`
 	Seeds   seedsCmd   `cmd:"" help:"Run whole workloads drawn from seeds, each beside its own ceilings."`
 	Workers workersCmd `cmd:"" help:"Run a whole application of workers, beside direct connections."`
+	Apps    appsCmd    `cmd:"" help:"Run reads by key, an API, an ORM and a gateway, beside PgBouncer."`
 	Pgbench pgbenchCmd `cmd:"" help:"Run five pgbench loads through a proxy, beside PgBouncer."`
 	Show    showCmd    `cmd:"" help:"Print a workload's schema and statements."`
 	Suite   suiteCmd   `cmd:"" help:"Run named scenarios, and print a line for each."`

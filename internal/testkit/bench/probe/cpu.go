@@ -35,7 +35,8 @@ func stolenCPU() time.Duration {
 	return time.Duration(stat.CPUTotal.Steal * float64(time.Second))
 }
 
-func ownCPU() time.Duration {
+// OwnCPU returns the CPU time of this process.
+func OwnCPU() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -58,7 +58,7 @@ func (p *Probe) Watch(ctx context.Context, from time.Time, window, interval time
 		return nil, err
 	}
 	wal := walPosition(ctx, pool)
-	first, own, database := p.scrape(ctx), ownCPU(), TreeCPU(p.Postmaster) // the last reads all of /proc, which can be slow
+	first, own, database := p.scrape(ctx), OwnCPU(), TreeCPU(p.Postmaster) // the last reads all of /proc, which can be slow
 	last, stolen := first, stolenCPU()
 	for passed := time.Duration(0); passed < u.Window; {
 		before, part := *u, Usage{Window: min(interval, window-passed), Activity: Activity{Waits: map[string]int{}}}
@@ -71,7 +71,7 @@ func (p *Probe) Watch(ctx context.Context, from time.Time, window, interval time
 		}
 		passed += part.Window
 		u.add(part.Activity)
-		u.DatabaseCPU, u.OwnCPU = TreeCPU(p.Postmaster)-database, ownCPU()-own
+		u.DatabaseCPU, u.OwnCPU = TreeCPU(p.Postmaster)-database, OwnCPU()-own
 		if now := walPosition(ctx, pool); wal > 0 && now > 0 {
 			u.WAL = now - wal
 		}
