@@ -54,3 +54,12 @@ Each awkward load was run against 0.1.0, to see that it shows the fault that it 
 
 A stall that began in the warm-up hid from a closed loop's latency, since no attempt fell due: 1,000 clients at 364 rows/s showed a p99 of 145 ms.
 Attempts that are under way as the window begins now count.
+
+## Wider seeds
+
+A trial that gained 8 to 37% on the seeds gained 4% on loads that it had not seen. Those had what no seed drew: declared parameter types,
+times as text without an offset, defaults that read the zone, a pool's pings and resets, startup parameters, and comments that differ for each statement.
+The seeds now draw all of those. The audit checks each drawn default in SQL, under the zone of the row's own client, which it finds by the token.
+Seeds 0 to 69 passed that audit on direct connections. Every seed names another workload than before; `--binary` runs an older proxy under the new ones.
+
+Not drawn: types of extensions, sequences with a cache, and psycopg's one prepared statement for each combination of types.

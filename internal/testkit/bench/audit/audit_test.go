@@ -104,7 +104,7 @@ func TestDirectConnectionsPassInEveryFormAndFormat(t *testing.T) {
 }
 
 func TestDirectConnectionsPassInEveryModeAndMix(t *testing.T) {
-	for _, mode := range []string{"prepared", "text", "limit", "unnamed", "describe", "deallocate", "simple", "literal", "close", "flush", "unsynced"} {
+	for _, mode := range []string{"prepared", "text", "limit", "unnamed", "describe", "deallocate", "simple", "literal", "close", "flush", "unsynced", "jdbc", "sized"} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
 			newRun(t, load.Config{Mode: mode}, func(s *workload.Spec) { s.Tables, s.Selects, s.Transactions = 5, 0.2, 0.3 }).expectClean()

@@ -27,7 +27,8 @@ const (
 type client struct {
 	run      *Run
 	id       int
-	mode     mode
+	driver   mode
+	mode     mode // of the attempts under way
 	answered atomic.Int64
 	slow     atomic.Int64
 
@@ -39,6 +40,7 @@ type client struct {
 	values    [][]byte
 	returned  workload.Reply
 	prepared  []bool        // by statement, on this connection
+	uses      []uint8       // likewise, as far as its driver counts them
 	refreshed time.Duration // when the connection's deadline was last moved
 
 	rows     []workload.Row // the attempts under way
@@ -56,7 +58,7 @@ func newClient(r *Run, id int) *client {
 	// Each client keeps its pace from a random offset, so that together they arrive at random.
 	offset := rand.New(rand.NewPCG(r.workload.Seed, uint64(id))).Float64()
 	return &client{
-		run: r, id: id, mode: modes[cmp.Or(r.config.Mode, r.workload.Driver(id))],
+		run: r, id: id, driver: modes[cmp.Or(r.config.Mode, r.workload.Driver(id))],
 		node:     (id/r.config.Machines + r.config.Machine) % len(r.dialer.configs), // so that each machine uses every node
 		rows:     make([]workload.Row, r.config.Pipeline),
 		next:     time.Duration(offset * float64(max(r.interval, r.config.Ramp))),
@@ -90,6 +92,7 @@ func (c *client) connect(ctx context.Context) error {
 		if err == nil {
 			c.conn, c.in = conn, wire.NewReader(conn, readBuffer, maxReply)
 			c.prepared, c.refreshed = make([]bool, c.run.workload.Statements()), -time.Hour
+			c.uses = make([]uint8, len(c.prepared))
 			c.connects = append(c.connects, connect{time.Now(), c.node})
 			return nil
 		}

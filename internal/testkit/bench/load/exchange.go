@@ -21,6 +21,10 @@ type reply struct {
 func (c *client) exchange(attempts []record.Attempt) error {
 	m, w := &c.mode, c.run.workload
 	first := &c.rows[0]
+	c.mode = c.driver.counted(&c.uses[w.Statement(first)])
+	if err := c.checkOut(first, &attempts[0]); err != nil {
+		return err
+	}
 	if first.InTransaction {
 		return c.transact(first, &attempts[0])
 	}
@@ -45,6 +49,19 @@ func (c *client) exchange(attempts []record.Attempt) error {
 		}
 	}
 	return c.deallocate(first)
+}
+
+// checkOut runs what the client's pool does before it hands out the connection.
+func (c *client) checkOut(row *workload.Row, a *record.Attempt) error {
+	sql := c.run.workload.CheckOut(row.Token)
+	if sql == "" {
+		return nil
+	}
+	got, err := c.query(sql)
+	if err == nil && got.err != nil && !record.CodeOf(got.err.Code).Refusal() {
+		a.Flags |= record.Garbled
+	}
+	return err
 }
 
 // transact runs one row between BEGIN and COMMIT.

@@ -25,9 +25,11 @@ type mode struct {
 	format   wire.Format // of parameters and results
 	describe bool        // the portal, after Bind
 	maxRows  int32
-	closes   bool // the portal, before Sync
-	flushes  bool // before Sync
-	unsynced bool // the round trip that prepares ends in Flush
+	closes   bool            // the portal, before Sync
+	flushes  bool            // before Sync
+	unsynced bool            // the round trip that prepares ends in Flush
+	typing   workload.Typing // if it declares types, format is only that of results
+	patience uint8           // the uses of a statement that are unnamed, before it is prepared
 }
 
 var modes = map[string]mode{
@@ -40,10 +42,22 @@ var modes = map[string]mode{
 	"simple":     {prepare: prepareNever, literals: true},                              // psycopg2, Django
 	"literal":    {prepare: prepareInline, literals: true, describe: true},             // ActiveRecord
 
+	"jdbc":  {prepare: prepareOnce, named: true, typing: workload.BySetter, patience: 4},
+	"sized": {prepare: prepareInline, describe: true, typing: workload.ByValue}, // psycopg 3 behind a pooler
+
 	// Rust's sqlx, R2DBC and Postgrex send these.
 	"close":    {prepare: prepareOnce, named: true, format: wire.Binary, closes: true},
 	"flush":    {prepare: prepareOnce, named: true, format: wire.Binary, flushes: true},
 	"unsynced": {prepare: prepareEach, closes: true, unsynced: true},
+}
+
+// counted returns the mode for a statement's next use, and counts that.
+func (m mode) counted(uses *uint8) mode {
+	if *uses < m.patience {
+		*uses++
+		m.prepare, m.named, m.describe = prepareInline, false, true
+	}
+	return m
 }
 
 // deallocates reports whether each statement has a new name, and is dropped after use.
@@ -64,7 +78,10 @@ func (m *mode) appendParse(dst []byte, w *workload.Workload, r *workload.Row) []
 	dst, mark := wire.Begin(dst, wire.MsgParse)
 	dst = append(m.appendName(dst, w, r), 0)
 	dst = append(w.AppendSQL(dst, r, m.literals), 0)
-	return wire.End(append(dst, 0, 0), mark) // no declared types
+	if m.typing != workload.Untyped {
+		return wire.End(w.AppendTypes(dst, r, m.typing), mark)
+	}
+	return wire.End(append(dst, 0, 0), mark)
 }
 
 // appendPrepare appends the round trip that parses and describes a statement.
@@ -117,9 +134,12 @@ func (m *mode) appendStatement(dst []byte, w *workload.Workload, r *workload.Row
 func (m *mode) appendBind(dst []byte, w *workload.Workload, r *workload.Row) []byte {
 	dst, mark := wire.Begin(dst, wire.MsgBind)
 	dst = append(m.appendName(append(dst, 0), w, r), 0)
-	if m.literals {
+	switch {
+	case m.literals:
 		dst = append(dst, 0, 0, 0, 0) // no formats and no values
-	} else {
+	case m.typing != workload.Untyped:
+		dst = w.AppendTypedParams(dst, r, m.typing)
+	default:
 		format := r.Format(m.format)
 		dst = w.AppendParams(append(dst, 0, 1, 0, byte(format)), r, format)
 	}

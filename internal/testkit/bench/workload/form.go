@@ -39,6 +39,7 @@ type form struct {
 	even       bool     // all workflows are equally busy
 	parents    bool     // rows refer to the table of workflows
 
+	spelling    spelling
 	statement   string // one in place of the insert, which returns what returns names
 	lead        string // a statement that comes before it, under the same Sync
 	earlierRows int    // that it stores ahead of the one that the audit follows

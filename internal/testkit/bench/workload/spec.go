@@ -110,10 +110,10 @@ type Workload struct {
 	Base    int32    // rows with a Seq from 1 to this are from before the run
 	Drivers []string // the protocol modes that clients have in turn
 
-	tables   []table
-	lookup   statement
-	underORM map[string]bool // by driver
-	filler   []byte          // payloads are cut from this
+	tables []table
+	lookup statement
+	filler []byte // payloads are cut from this
+	habits
 }
 
 // Clients have the drivers, time zones and RETURNING lists in cycles whose lengths are primes,
@@ -176,7 +176,7 @@ func (w *Workload) Driver(client int) string { return w.Drivers[client%driverCyc
 
 // Settings returns what a client sets as it logs in.
 func (w *Workload) Settings(client int) map[string]string {
-	settings := map[string]string{}
+	settings := w.startup(client)
 	for name, value := range w.tables[0].settings {
 		settings[name] = strings.ReplaceAll(expand(value, w.Table(0)), "{client}", strconv.Itoa(client))
 	}

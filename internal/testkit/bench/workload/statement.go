@@ -54,14 +54,15 @@ func find(columns []column, name string) *column {
 
 func newTable(f *form, name string) table {
 	t := table{form: f, name: name, leading: newStatement(expand(f.lead, name), f.columns)}
-	source := cmp.Or(f.source, "VALUES ("+f.columnList("$")+")")
-	insert := strings.TrimSpace(fmt.Sprintf("INSERT INTO %s (%s) %s %s", cmp.Or(f.target, name), f.columnList(""), source, f.clause))
+	names, values := f.spelling.lists(f)
+	source := cmp.Or(f.source, "VALUES ("+values+")")
+	insert := strings.TrimSpace(fmt.Sprintf("INSERT INTO %s (%s) %s %s", cmp.Or(f.target, name), names, source, f.clause))
 	for _, list := range f.returns {
 		sql := insert
 		if list != "" {
 			sql += " RETURNING " + list
 		}
-		s := newStatement(expand(cmp.Or(f.statement, sql), name), slices.Concat(f.columns, ownValues))
+		s := newStatement(expand(f.spelling.before+cmp.Or(f.statement, sql)+f.spelling.after, name), slices.Concat(f.columns, ownValues))
 		s.fields = f.fields(list)
 		t.inserts = append(t.inserts, s)
 	}
@@ -120,7 +121,7 @@ func (w *Workload) AppendSQL(dst []byte, r *Row, literals bool) []byte {
 			dst = strconv.AppendInt(append(dst, '$'), params, 10)
 		}
 	}
-	return dst
+	return w.appendTrace(dst, r)
 }
 
 // AppendParams appends the count and values of a Bind message for a row.

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"encoding/binary"
+	"math"
 	"net/netip"
 	"slices"
 	"strconv"
@@ -26,6 +27,15 @@ var drawnColumns = slices.Concat(ordinaryColumns, ordinaryColumns, []column{
 	{name: "seen_at", ddl: "timestamp(6)", cast: "::timestamp", zoned: true, encoder: encodeTime, bad: spoilt{BadField: "2027-01-08 10:61:00"}},
 	{name: "steps", ddl: "int[]", cast: "::int[]", encoder: encodeSteps, bad: spoilt{BadSyntax: "{1,undefined}"}},
 	{name: "place", ddl: "point", cast: "::point", encoder: encodePlace, bad: spoilt{BadSyntax: "(1,)"}},
+	{name: "local_at", ddl: "timestamptz", cast: "::timestamptz", zoned: true, encoder: instant(true, "2006-01-02 15:04:05.999999"), bad: spoiltTime},
+	{name: "sent_at", ddl: "timestamptz", cast: "::timestamptz", zoned: true, encoder: instant(true, "2006-01-02 15:04:05.999999-07:00"), bad: spoiltTime},
+	{name: "noted_at", ddl: "timestamp(3)", cast: "::timestamp", zoned: true, encoder: instant(false, "2006-01-02T15:04:05.000Z")},
+	{name: "ratio", ddl: "real", bare: true, encoder: encodeRatio, bad: spoilt{BadSyntax: "null"}},
+	{name: "price", ddl: "numeric", bare: true, encoder: encodeAmount, bad: spoilt{BadSyntax: "1,50"}},
+	{name: "attributes", ddl: "jsonb", cast: "::jsonb", encoder: encodeAttributes, bad: spoilt{BadSyntax: "[object Object]"}},
+	{name: "refs", ddl: "uuid[]", cast: "::uuid[]", encoder: encodeRefs, bad: spoilt{BadSyntax: "{undefined}"}},
+	{name: "during", ddl: "tstzrange", cast: "::tstzrange", zoned: true, encoder: encodeSince},
+	{name: "slug", ddl: `text COLLATE "C"`, encoder: encodeNote},
 })
 
 func encodeAddress(dst []byte, _ *Workload, r *Row, f wire.Format) []byte {
@@ -78,4 +88,57 @@ func encodePlace(dst []byte, _ *Workload, r *Row, f wire.Format) []byte {
 
 func encodeEmail(dst []byte, _ *Workload, r *Row, _ wire.Format) []byte {
 	return append(strconv.AppendUint(append(dst, 'U'), r.hash, 36), "@example.com"...)
+}
+
+// instant writes a time with milliseconds. As text it is in UTC, or else in its client's zone, which the layout may leave unsaid.
+func instant(local bool, layout string) encoder {
+	return func(dst []byte, w *Workload, r *Row, f wire.Format) []byte {
+		const from = 800_000_000_000 // in 2025, since when no zone of the clients has moved
+		milliseconds := from + int64(r.hash%50_000_000_000)
+		if f == wire.Binary {
+			return binary.BigEndian.AppendUint64(dst, uint64(milliseconds*1000))
+		}
+		t := time.UnixMilli(postgresEpoch*1000 + milliseconds).UTC()
+		if w.Uniform { // its clients have the server's zone
+			return t.AppendFormat(dst, time.RFC3339Nano)
+		} else if local {
+			t = t.In(time.FixedZone("", int(w.zone(r.Token.Client()).offset.Seconds())))
+		}
+		return t.AppendFormat(dst, layout)
+	}
+}
+
+func encodeRatio(dst []byte, _ *Workload, r *Row, f wire.Format) []byte {
+	value := float32(r.hash%1000) / 8
+	if f == wire.Text {
+		return appendFloat(dst, float64(value), f)
+	}
+	return binary.BigEndian.AppendUint32(dst, math.Float32bits(value))
+}
+
+func encodeAttributes(dst []byte, _ *Workload, r *Row, f wire.Format) []byte {
+	if f == wire.Binary {
+		dst = append(dst, 1) // see encodeJSONB
+	}
+	return append(strconv.AppendUint(append(dst, `{"try": `...), r.hash%9, 10), `, "tags": ["a", "b"]}`...)
+}
+
+// encodeRefs writes an array of one UUID.
+func encodeRefs(dst []byte, _ *Workload, r *Row, f wire.Format) []byte {
+	if f == wire.Text {
+		return append(appendUUID(append(dst, '{'), r.hash, f), '}')
+	}
+	for _, word := range [...]uint32{1, 0, pgtype.UUIDOID, 1, 1, 16} { // see encodeTags
+		dst = binary.BigEndian.AppendUint32(dst, word)
+	}
+	return appendUUID(dst, r.hash, f)
+}
+
+// encodeSince writes a range of times that has no end.
+func encodeSince(dst []byte, w *Workload, r *Row, f wire.Format) []byte {
+	if f == wire.Text {
+		return append(encodeTime(append(dst, '['), w, r, f), ",)"...)
+	}
+	const includesStart, endless = 0x02, 0x10
+	return encodeTime(append(dst, includesStart|endless, 0, 0, 0, 8), w, r, f)
 }

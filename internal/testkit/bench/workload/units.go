@@ -50,5 +50,5 @@ func (w *Workload) EarlierRows(r *Row) int {
 
 // complete is expand for SQL that may also have the workload's numbers.
 func (w *Workload) complete(sql, table string) string {
-	return strings.NewReplacer("{base}", strconv.Itoa(int(w.Base)), "{clients}", strconv.Itoa(w.Clients), "{attempts}", strconv.Itoa(w.MaxAttempts())).Replace(expand(sql, table))
+	return strings.NewReplacer("{zone}", w.zoneSQL(), "{base}", strconv.Itoa(int(w.Base)), "{clients}", strconv.Itoa(w.Clients), "{attempts}", strconv.Itoa(w.MaxAttempts())).Replace(expand(sql, table))
 }
