@@ -45,3 +45,17 @@ neither did the race detector. No failure lost or doubled a row, or gave one ano
   but would fail a test that demands merging. This was found by reading, and not seen.
 - On PostgreSQL 17 and later, `TestStuckFlushReleasesItsLocks` has five seconds in which to see another row wait.
 - The two memory limits in `test/faults` do not hold with the race detector.
+
+## A limit that a fast machine fails
+
+CI failed once on PostgreSQL 16 or 17, and the end of its output named no test. It now ends with the failures. The first repeat of that suite failed in
+`TestPagingByTimeMissesNoRow`, with 123 of 60,001 rows missed against a limit of 120. That this was CI's failure too is inferred.
+
+Rows that are written at random moments tie in a microsecond the more often, the higher their rate, and a page of ten loses one tie in ten. So a fixed share is a limit on speed.
+In 24 runs the node's rows missed 3 to 58, where that sum gave 25 to 71 for direct clients at the same rates. The ratio was 0.11 to 0.84.
+
+| Option | Verdict |
+|---|---|
+| A node reserves each flush's microseconds | Not built. It makes one node better than direct clients, does nothing between nodes, and flushes would wait for the clock |
+| Pace the clients | Fewer flushes would overlap, which is less strict |
+| The limit is the larger of one in 500 and 1.5 times that sum | **Chosen.** It is as before up to about 27,000 rows/s. Each row's time must now also lie between its send and its reply |

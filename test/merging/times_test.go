@@ -160,16 +160,21 @@ func TestReturnedTimesAreTheStoredOnes(t *testing.T) {
 // Batches that run side by side can overlap in time, as transactions can directly, and one overlap ties a whole run of rows.
 // So their share is taken of more rows.
 func TestPagingByTimeMissesNoRow(t *testing.T) {
-	t.Run("one flush at a time", func(t *testing.T) { pageByTime(t, 6000, fewBackends...) })
-	t.Run("many", func(t *testing.T) { pageByTime(t, 60000) })
+	t.Run("one flush at a time", func(t *testing.T) { pageByTime(t, 6000, false, fewBackends...) })
+	t.Run("many", func(t *testing.T) { pageByTime(t, 60000, true) })
 }
 
-// pageByTime allows one row in so many to be missed.
-func pageByTime(t *testing.T, rows int, flags ...string) {
+// missesByChance is what pages of ten miss if direct clients write at the rate of each 50 ms. The faster they write, the more of them tie.
+const missesByChance = `SELECT (sum(n * (n - 1) / 2) / 50000 / 10)::int
+	FROM (SELECT count(*) n FROM t GROUP BY date_bin('50 ms', created_at, 'epoch')) spans`
+
+// pageByTime allows one row in 500 to be missed, unless flushes overlap at a rate at which direct clients would miss about as many.
+func pageByTime(t *testing.T, rows int, overlap bool, flags ...string) {
 	eachStage(t, []string{fmt.Sprintf(timedTable, "created_at timestamptz DEFAULT now()")}, func(t *testing.T, s *stage) {
 		c, row := s.crowd(s.proxied(), 200), numbered("INSERT INTO t (k) VALUES ($1) RETURNING id")
 		c.warm(row)
-		expectCodes(t, c.send(rows, row), nil)
+		made := c.send(rows, row)
+		expectCodes(t, made, nil)
 		s.admin("CREATE INDEX ON t (created_at)")
 		read := 0
 		for last := "-infinity"; ; {
@@ -180,8 +185,20 @@ func pageByTime(t *testing.T, rows int, flags ...string) {
 			read, last = read+len(page), page[len(page)-1]
 		}
 		stored := s.count("SELECT count(*) FROM t")
-		if t.Logf("the pages missed %d of %d rows", stored-read, stored); stored-read > stored/500 {
-			t.Error("want almost none")
+		allowed := stored / 500
+		if overlap {
+			allowed = max(allowed, s.count(missesByChance)*3/2)
+		}
+		if t.Logf("the pages missed %d of %d rows", stored-read, stored); stored-read > allowed {
+			t.Errorf("want %d at most", allowed)
+		}
+		times := map[string]time.Time{}
+		for _, found := range s.admin("SELECT id, extract(epoch FROM created_at) FROM t") {
+			id, epoch, _ := strings.Cut(found, "|")
+			times[id] = parseEpoch(t, epoch)
+		}
+		for _, e := range made {
+			e.expectDuring(t, times[e.replies.Rows()[0]])
 		}
 		s.expectSharedCommit(stored)
 		s.expectNone("times are shared within a commit", "(SELECT FROM t GROUP BY xmin::text, created_at HAVING count(*) > 1) shared")
