@@ -36,7 +36,7 @@ func play(t *testing.T, d *Database, kind, before, after string) error {
 }
 
 func TestEveryWrongAnswerIsNoticed(t *testing.T) {
-	d, err := Create(t.Context(), harness.Newest(t).Addr, localpg.Superuser, 100)
+	d, err := Create(t.Context(), harness.StartPostgres(t, localpg.Options{Settings: map[string]string{"fsync": "off"}}).Addr, localpg.Superuser, 100)
 	harness.Must(t, err)
 	for _, kind := range Kinds {
 		harness.Must(t, play(t, d, kind, "", ""))
