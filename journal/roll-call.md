@@ -80,7 +80,7 @@ Either could be closed by ending clients at every crash, or at every synchronous
 ## A killed node's statement
 
 A backend notices a dead node by `client_connection_check_interval`. Lists of cancel keys on disk covered clients that had raised it, but not for a node with an empty disk. A longer value is now refused, at login and wherever the proof sees it.
-Code that cannot be read can still raise it. Nothing on the server tells such a backend from a direct client's, whose statement commits after its death in the same way.
+Code that cannot be read can still raise it. Nothing on the server tells such a backend from a direct client's, so [a pause waits for both](orphans.md).
 
 ## Left out
 

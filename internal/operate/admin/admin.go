@@ -115,6 +115,7 @@ func New(configs []Config, node Node, reg prometheus.Registerer, log *slog.Logge
 	var ctx context.Context
 	ctx, a.stop = context.WithCancel(context.Background())
 	a.running.Go(func() { a.sampleShapes(ctx) })
+	a.running.Go(func() { a.watchProcesses(ctx) })
 	return a
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -106,6 +107,25 @@ func (c *console) spreadPause(ctx context.Context, cmd invocation) (result outco
 		}
 	}
 }
+
+// watchProcesses notices the end of another process soon, so that a later pause does not suspect statements that have begun since.
+func (a *Admin) watchProcesses(ctx context.Context) {
+	isOther := func(pid int) bool { return pid != os.Getpid() }
+	for tick := time.Tick(rollInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		if slices.ContainsFunc(a.node.Process.Known(), isOther) {
+			brief, cancel := context.WithTimeout(ctx, rollInterval)
+			_ = a.node.Process.CallRoll(brief, orphansTopic) // the next call, or a pause's, makes up for it
+			cancel()
+		}
+	}
+}
+
+const rollInterval = 500 * time.Millisecond
 
 func (a *Admin) suspectOrphans(context.Context, any) (any, error) {
 	sideBySide(a.upstreams, Backends.SuspectOrphans)

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/gate"
@@ -23,14 +24,21 @@ func (p *Pool) watchOrphans(conn *backend.Conn) error {
 	return p.orphans.Load().Watch(ctx, conn, !full)
 }
 
+// orphanLookInterval is short enough to catch a busy client between two statements before a pause is overdue.
+const orphanLookInterval = 25 * time.Millisecond
+
 // outlastOrphans is a pause's part.
 func (p *Pool) outlastOrphans(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var tried *gate.Orphans
+	var looked time.Time
 	return p.poll(ctx, func() bool {
 		o := p.orphans.Load()
-		if o.Stuck() && o != tried {
+		if o.Running() && time.Since(looked) > orphanLookInterval {
+			looked = time.Now()
+			p.monitor.Glance()
+		} else if o.Stuck() && o != tried {
 			tried = o
 			go p.releaseOrphans(ctx, o)
 		}

@@ -1,0 +1,45 @@
+# A pause waits for every statement that is older than the node
+
+## The problem
+
+After `PAUSE` no client of the node may commit, not even one of a killed process. A backend notices a dead node by `client_connection_check_interval`,
+so a pause waited 1.5 s, and took what was left for direct clients. SQL from a table can turn that check off, and the node cannot read it.
+The case `wrong-unproved-code-lets-a-killed-nodes-write-commit-in-a-pause` stored a row after `PAUSE` had returned.
+A killed direct client's statement commits too, but it has promised nothing.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Set the interval again behind each unproved statement | One statement can turn the check off and then wait. The case's second round does so |
+| Mark such a backend by an advisory lock | Its client sees the lock in `pg_locks`, and the same code can drop it |
+| Keep cancel keys on disk | [Built once](bugs/orphan-without-a-connection-check-committed.md). A node with an empty disk has none |
+| Refuse unreadable code | It is common, and nearly never touches the setting |
+| Suspect only the node's own address | A replacement has another, and an ordinary role sees none |
+
+None of these was built anew.
+
+## What was built
+
+An orphan never waits for its client, since it would read the end of its socket and leave. So a session that was at work at the node's first look stays a suspect until it is seen to rest.
+`PAUSE` waits for suspects, and after `pause-timeout` fails with 55000 and their process IDs. It ends none, since they may be strangers.
+
+A role with `pg_read_all_stats` reads the state. Any other role still sees snapshots and locks: a session rests if three looks in a row find it with no snapshot, waiting for no lock, and in the same transaction or none.
+That is sampling. A procedure that commits in a tight loop would have to be caught between two transactions three times in a row.
+
+A process that had left after an upgrade was missed only by the next `PAUSE`, which would then have suspected every long statement. Processes now call the roll twice a second while they know of another.
+
+## The price
+
+`PAUSE` at once after a node's start, beside a direct client from before it, on PostgreSQL 18. One run each, on a busy machine:
+
+| The direct client | Superuser as the proxy's role | An ordinary role |
+|---|---|---|
+| None | 1.6 s | 1.6 s |
+| An idle transaction with a snapshot | 1.7 s | 55000 |
+| 32 of pgbench without a pause, on two branches | 2.2 s | 55000 |
+| One long statement | 55000 | 55000 |
+
+I had expected pgbench to pass under an ordinary role. But its clients nearly always wait for a row's lock, in ever new transactions, which is just what an orphaned procedure looks like.
+Clearing a session when its transaction changes would let pgbench pass, and the procedure too. So it fails closed, and the hint names the right that helps.
+A statement that began after the node's start costs nothing, and `orphan-wait=0` says that there was no predecessor.
