@@ -46,7 +46,23 @@ and the server compares the two lists in order, without the schemas that are mis
 Such code may run `DISCARD SEQUENCES`, and [no witness of that works](bugs/hidden-discard-leaves-no-sign.md). So the session forgets the values that it has brought from other backends.
 A lone write still gets them for its own calls, which come before its triggers. The price is 55000 after harmless dynamic SQL, once for a connection, which is then pinned: `wrong-currval-fails-behind-a-dynamic-audit-trigger` is open.
 Exempting triggers would end that error, and bring the wrong value back for a trigger that discards.
-A closed catalog is exempt, since all is unreadable there.
+Behind a closed catalog all is unreadable. It was exempt at first, which left the wrong value there. Now only a query of nothing but such calls is exempt, since it can run no code.
+The values that a statement has drawn itself are read back behind it, so an insert and then `SELECT lastval()` still work.
+
+## Unreadable code that makes a table and executes a statement
+
+No gate fits inside one call. The server sends the statement to the new table only if the session has got its temporary schema since the statement's last use.
+A client that had one before, and moved to a backend without, got its row in the temporary table. The opposite was found while mending that: a statement that was lent
+after the schema had come missed a table which the client's own would have found.
+
+| Option | Verdict |
+|---|---|
+| Refuse such code to a client that has statements and has had a temporary table | Plain use would pay |
+| Lend no statement then, so that only an `EXECUTE` in the code fails | Built first. An owner would have failed for good |
+| Give the backend a temporary schema ahead of the code, and parse the copies again | Chosen. One query, for a client that is about to own its backend anyway |
+
+For the opposite case, statements that are unused since the schema came are lent first, and `DISCARD PLANS` follows. An owner's backend then keeps the copies,
+since only it knows whether the code has used them. Twelve plays now equal a direct connection on 15 to 18.
 
 ## Which imitations went
 
@@ -75,10 +91,12 @@ A client called the function under UTC, set `Asia/Tokyo`, and called it again. P
 
 The node's answer is also that of any new session. A refusal would last until the client left, since no driver prepares a function again.
 
-Three more stay:
+`wrong-prepared-querys-now-is-read-anew-while-pins-are-scarce` has the same fault: the statement's plan is lost. A direct client executed a query with an untyped `'now'` twice, on 15, 16, 17 and 18:
 
-| Case | Why it is no error | Directly, on 15 to 18 |
+| Meanwhile, in another session | The second time | The function above, if it reads that table |
 |---|---|---|
-| `wrong-prepared-querys-now-is-read-anew-while-pins-are-scarce` | Drivers keep such queries, and most would then fail at each use | The time is read anew after another session's `CREATE SCHEMA` |
-| `loss-unreadable-code-sends-a-prepared-insert-to-its-temporary-table` | No query of the node's fits inside the call. It would have to refuse all unreadable code to a client that has statements and has had a temporary table | The row goes to the temporary table if that command comes during the call |
-| `wrong-lastval-survives-a-hidden-discard-behind-a-closed-catalog` | All statements are unreadable there, so each would end the values from other backends | Always 55000. The node's answer is the client's own last ID |
+| Nothing | The same | 1577923200 |
+| `CREATE SCHEMA` | Later | 1577890800 |
+| `ANALYZE` of its table, as autovacuum runs it | Later | 1577890800 |
+
+So no direct client can count on the old time. Drivers keep such queries, and with a refusal most would fail at each use.

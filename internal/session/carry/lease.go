@@ -7,6 +7,7 @@ type Lease struct {
 	Holds     Holds
 	Owns      bool         // the client is the backend's owner, or about to be
 	Shares    bool         // unproved code makes no owner
+	HasSchema bool         // the backend is known to have committed its temporary schema
 	Since     plain.Moment // when it asked for a backend for its present transaction
 	Discarded plain.Moment // when it last discarded its plans
 

@@ -33,6 +33,22 @@ func nameIn(sql []byte, call classify.SequenceCall) string {
 	return strings.ToLower(string(m[1]) + string(m[2]))
 }
 
+// arithmetic matches a query in which those calls have been replaced by numbers.
+var arithmetic = regexp.MustCompile(`^(?i)\s*select(\s*\d+(\s*[-+*]\s*\d+)*(\s+as\s+\w+)?\s*(,|;?\s*$))+$`)
+
+// OnlyAsks reports whether a text is a query of nothing but lastval, and currval of names that it spells out.
+func OnlyAsks(sql []byte, text *classify.Summary) bool {
+	var rest []byte
+	from := 0
+	for _, call := range text.SequenceCalls {
+		if call.InBlock || call.ArgEnd > call.ArgStart && nameIn(sql, call) == "" {
+			return false
+		}
+		rest, from = append(append(rest, sql[from:call.Start]...), " 0 "...), call.End
+	}
+	return from > 0 && arithmetic.Match(append(rest, sql[from:]...))
+}
+
 // namesSQL takes sequences and names. It gives each pair of those in which the name is the sequence's, or its table's.
 const namesSQL = `DO $$DECLARE pair pg_catalog.text; BEGIN
 IF pg_catalog.has_table_privilege('1259'::pg_catalog.oid, 'SELECT'::pg_catalog.text) AND pg_catalog.has_table_privilege('2608'::pg_catalog.oid, 'SELECT'::pg_catalog.text) THEN

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 )
@@ -39,5 +40,23 @@ func TestRepeatedProbesDoNotGrowWithTheSequences(t *testing.T) {
 	d.Narrow([]string{"t", "20000 20007"})
 	if parts := len(q.ProbeSQL(d, OnDrawn)); parts > 1 {
 		t.Errorf("a probe has %d parts", parts)
+	}
+}
+
+func TestOnlyAsks(t *testing.T) {
+	for sql, want := range map[string]bool{
+		"SELECT lastval()": true,
+		"select lastval() + 1 AS id, pg_catalog.currval(pg_get_serial_sequence('t', 'id'));": true,
+		"SELECT 1":                           false,
+		"SELECT f(), lastval()":              false,
+		"SELECT currval(f())":                false,
+		"SELECT lastval() FROM v":            false,
+		"SELECT lastval()::d":                false,
+		"SELECT lastval(); SELECT lastval()": false,
+	} {
+		var text classify.Summary
+		if text.Classify([]byte(sql), sqltext.Dialect{StandardStrings: true}); OnlyAsks([]byte(sql), &text) != want {
+			t.Errorf("%s: want %t", sql, want)
+		}
 	}
 }

@@ -29,9 +29,9 @@ func KindsOf(v *plain.Verdict) plain.Kinds {
 func RestsOnDefinitions(v *plain.Verdict) bool { return v.Unread || v.Proved() != 0 }
 
 // MayDiscard reports whether a statement runs code that could not be read, and so could be DISCARD SEQUENCES. That would leave no
-// sign, since the backend lacks the session's values. Behind a closed catalog all is unreadable, and lastval would never work.
+// sign, since the backend lacks the session's values.
 func MayDiscard(v *plain.Verdict) bool {
-	return v.Level == plain.Owner && v.Kinds.Has(plain.Unseen) && !v.Unread && !IsClosed(v)
+	return v.Level == plain.Owner && v.Kinds.Has(plain.Unseen) && !v.Unread && v != ClosedAsk
 }
 
 // ClosedCatalog is the verdict where the server will not show the definitions.
@@ -42,6 +42,9 @@ var ClosedCatalog = &plain.Verdict{
 // closedWithPID is ClosedCatalog for a statement whose own text calls pg_backend_pid().
 var closedWithPID = &plain.Verdict{State: plain.State{Kinds: ClosedCatalog.Kinds | plain.KnowsPID}, Level: plain.Owner, Cause: ClosedCatalog.Cause}
 
+// ClosedAsk is ClosedCatalog for a query that only asks for sequences' values, and so runs no code.
+var ClosedAsk = new(*ClosedCatalog)
+
 // Closed returns what takes the place of a verdict there.
 func Closed(v *plain.Verdict) *plain.Verdict {
 	if v.Kinds.Has(plain.KnowsPID) {
@@ -51,4 +54,6 @@ func Closed(v *plain.Verdict) *plain.Verdict {
 }
 
 // IsClosed reports whether a verdict is one of those.
-func IsClosed(v *plain.Verdict) bool { return v == ClosedCatalog || v == closedWithPID }
+func IsClosed(v *plain.Verdict) bool {
+	return v == ClosedCatalog || v == closedWithPID || v == ClosedAsk
+}

@@ -67,7 +67,8 @@ func TestUnreadableCodeEndsTheValues(t *testing.T) {
 		{"SELECT f()", unreadable, false, false},
 		{"INSERT INTO t VALUES (lastval())", unreadable, true, false},
 		{"INSERT INTO t VALUES (1); SELECT lastval()", unreadable, false, false},
-		{"SELECT f()", reach.ClosedCatalog, true, true},
+		{"SELECT f()", reach.ClosedCatalog, false, false},
+		{"SELECT lastval()", reach.ClosedAsk, true, true},
 	} {
 		c, _ := newCarrier()
 		c.Note(query(test.sql).Summary, test.v)

@@ -96,7 +96,7 @@ func (c *Carrier) parseAgain(name []byte, st *prepared.Statement, sql []byte, as
 		c.Line.Drop(name)
 	}
 	shift := st.Offset
-	st.Kept = 0
+	st.Kept, st.Stays = 0, false
 	if as != prepared.StandIn {
 		sql, shift = prepared.Indent(sql, shift), 0
 	}

@@ -100,28 +100,41 @@ func (c *Carrier) lendAll(shown, mayRun bool) error {
 			return err
 		}
 	}
+	lend := func(name classify.Name, st *prepared.Statement) error { return c.lendOne(name, st, shown, mayRun) }
+	if mayRun && len(c.client.Named) > 0 {
+		if err := c.lendUnused(lend); err != nil {
+			return err
+		}
+	}
 	for name, st := range c.client.Named {
-		if mayRun {
-			if why, err := c.changedMeaning(name.Bytes(), st, nil); err != nil {
-				return err
-			} else if why != "" {
-				c.closeCopy(name, st)
-				continue
-			}
+		if err := lend(name, st); err != nil {
+			return err
 		}
-		if c.isLent(name, st) {
-			continue
+	}
+	return nil
+}
+
+func (c *Carrier) lendOne(name classify.Name, st *prepared.Statement, shown, mayRun bool) error {
+	if mayRun {
+		if why, err := c.changedMeaning(name.Bytes(), st, nil); err != nil {
+			return err
+		} else if why != "" {
+			c.closeCopy(name, st)
+			return nil
 		}
+	}
+	if !c.isLent(name, st) {
 		if err := c.tryToLend(name, st, shown); err != nil {
 			return err
 		}
 		if c.client.Copy(st) == prepared.Absent {
-			l.Drop(relay.OwnName) // or its failed PREPARE would be listed
+			c.Line.Drop(relay.OwnName) // or its failed PREPARE would be listed
 		}
-		if l.Signals.Cancelled() {
+		if c.Line.Signals.Cancelled() {
 			return c.refuse(sqlerr.Cancelled())
 		}
 	}
+	st.Stays = st.Stays || mayRun && c.holder.Lease().Owns
 	return nil
 }
 
@@ -129,7 +142,7 @@ func (c *Carrier) lendAll(shown, mayRun bool) error {
 func (c *Carrier) isLent(name classify.Name, st *prepared.Statement) bool {
 	has := c.client.Copy(st)
 	return has == prepared.Runnable && !c.Reach.Kinds.Has(plain.ReadsStatements) ||
-		has >= prepared.Unchecked && (st.Source == nil || st.Frozen() || slices.Contains(c.Work.lent, name))
+		has >= prepared.Unchecked && (st.Source == nil || st.Frozen() || st.Stays || slices.Contains(c.Work.lent, name))
 }
 
 // tryToLend leaves out a statement whose tables are gone, or locked unless it is to be shown.

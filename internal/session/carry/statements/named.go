@@ -44,6 +44,11 @@ func (c *Carrier) GiveFor(text Text, admit Admit) error {
 	}
 	unrecovered := l.Txn.Failed() && summary.Recovers() // its first statement was not sent alone, by another verdict
 	all := !unrecovered && c.NeedsAll(summary, v) && (!text.Early || v.Kinds.Has(plain.ReadsStatements)) && !c.isOwnBackend()
+	if all && c.NeedsSchema(v) {
+		if err := c.giveSchema(); err != nil {
+			return err
+		}
+	}
 	if all {
 		if err := c.lendListed(text); err != nil {
 			return err

@@ -115,7 +115,7 @@ func (c *Carrier) reclaim() error {
 	}
 	for names := range slices.Chunk(c.Work.lent, 256) {
 		for _, name := range names {
-			if st := all.Named[name]; st != nil && !st.Frozen() {
+			if st := all.Named[name]; st != nil && !st.Frozen() && (!st.Stays || !c.holder.Lease().Owns) {
 				l.Drop(name.Bytes())
 				all.SetCopy(st, prepared.Absent)
 			}
