@@ -511,3 +511,11 @@ Read by a model that wrote only the changes in the last two rows. It also ran th
 | `TestGeneratedTriggers`, `TestInsertsWithTriggers` and the dock's tests use helpers; two tests read docs/monitoring.md; `advise` gets one more statement | As strict, or stricter |
 | Three cases wait for an event; the servers of test/access have no autovacuum; one case of `TestDDL` is `serial` | The same demands; see [patient-tests](patient-tests.md#a-server-that-is-late-on-purpose). No second reader has checked these |
 | 35 more tests are in test/long.txt | Unchanged, and CI runs them |
+
+## Changed since `66b5a6c3`
+
+Each row was read by a model that did not write the change.
+
+| Change | Verdict |
+|---|---|
+| `TestPagingByTimeMissesNoRow/many` allows 1.5 times the misses of direct clients at its rate, if that is over one in 500 | The sum is right, and the limit is as before up to 26,700 rows/s. **Above that it is weaker,** in step with the rate, but so is what a direct client gets. Stricter in that each time must lie between send and reply. Times that a commit shares still fail it at any rate. The rate of the run that failed was not kept, so it is not shown that this run would pass now. Read, not run |
