@@ -21,7 +21,6 @@ type Defaults struct {
 	rewinds   uint64 // how often the node had seen it lose commits
 	superuser bool
 	set       settings.Set // by ALTER ROLE and ALTER DATABASE
-	strays    bool         // the backend that has read them had started with more
 	values    atomic.Pointer[values]
 }
 

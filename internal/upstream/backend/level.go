@@ -74,10 +74,14 @@ func (d *Dialer) dialDurably(login Login, kind Kind, params settings.Set, dial f
 		if c, err = dial(params.With(settingLevel, level)); err != nil {
 			return nil, err
 		}
+		c.relogins++
 	}
 	c.levelFixed, c.followsServer = true, !hasOwn
 	return c, nil
 }
+
+// Logins returns how many it took to open c.
+func (c *Conn) Logins() int { return 1 + c.relogins }
 
 // levelOutdated reports whether c has overridden a default that a reload has since made stricter, or less so.
 func (c *Conn) levelOutdated() bool {

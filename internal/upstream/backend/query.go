@@ -63,6 +63,15 @@ func (c *Conn) Script(ctx context.Context, sql string) (rows [][]string, err err
 	return c.exchangeRows(ctx, wire.AppendQuery(nil, sql))
 }
 
+// Insist is Script for statements that may be run again after a cancel.
+func (c *Conn) Insist(ctx context.Context, sql string) (rows [][]string, err error) {
+	err = c.within(ctx, func() error {
+		rows, err = c.script(sql)
+		return err
+	})
+	return rows, err
+}
+
 func (c *Conn) script(sql string) ([][]string, error) { return c.insist(wire.AppendQuery(nil, sql)) }
 
 // appendRun appends one execution of the unnamed statement.

@@ -37,6 +37,7 @@ type Pool struct {
 	node       *share.Node
 	reloads    logins.Reloads
 	stamps     logins.Stamps
+	passing    logins.Passing
 	profiles   *logins.Profiles
 	dateStyles *logins.DateStyles
 	loginCache time.Duration
@@ -89,6 +90,7 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	p.accounts = logins.NewAccounts(p.ledger, logins.Effects{Step: p.step, Later: p.later, Vet: p.vetSoon}, log)
 	p.monitor = primary.NewMonitor(upstream, monitored{p}, log)
 	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.queryStamp, &p.reloads, log
+	p.passing.Snapshots.With = p.withSnapshotter
 	p.profiles = logins.NewProfiles(config.LoginCache, &p.reloads, p.lookUpAs)
 	p.Configuration = logins.NewConfiguration(&p.reloads, func(exchange func(context.Context, *backend.Conn) error) error { return p.WithOwn(p.ctx, exchange) })
 	p.dateStyles = logins.NewDateStyles(&p.reloads, p.readDateStyle)

@@ -53,7 +53,9 @@ func (l *Ledger) waitersFillLimit(q *queue, now time.Time) bool {
 		fills(Scope{Database: key.Database}, l.limits.OfDatabase(key.Database), (database+nodes-1)/nodes)
 }
 
-func looksUp(s *Slot) bool { return s.queue.class == Lookup && s.queue.leases > 0 }
+func looksUp(s *Slot) bool {
+	return s.queue.class == Lookup && s.queue.purpose != KeepSnapshot && s.queue.leases > 0
+}
 
 // needOf ranks a queue by the leases that it, its login and its database hold. Pinned ones serve nobody else.
 func (l *Ledger) needOf(q *queue) need {

@@ -44,6 +44,9 @@ const (
 
 	// OtherLevel is a flush that sets a lower synchronous_commit, since its login's default may be remote_apply.
 	OtherLevel
+
+	// KeepSnapshot is a look-up that lasts as long as other backends' logins do.
+	KeepSnapshot
 )
 
 // waits reports whether the use's leases wait for something that the login's other writes do not need.

@@ -43,6 +43,8 @@ type Request struct {
 	Secret   backend.Secret // of a Fresh one
 	RoleHash string         // of a Trial: the role's, from before it arrived
 	Repeated bool           // a backend was opened for it while its defaults may have changed and changed back
+
+	Leftovers string // see login.Leftovers
 }
 
 // Answered reports whether r has had its Grant or Refuse, or was withdrawn.
