@@ -31,6 +31,8 @@ The first build pinned a monitor while the view's definition was still unread, s
 - Two clients that are connected at once must have different IDs, or the listener takes one for the other. With more clients than processes, some client's ID is no process's.
 - Any client may come to notify, at any time after its login. The comparison happens in the listener, where the proxy sees nothing. To refuse, it would have to refuse every `NOTIFY`.
 
+A run agrees: with a direct listener, PgBouncer 1.26 names another ID than the sender's in transaction mode, and even in session mode.
+
 Two ways are right, and tested: the sender asks for `pg_backend_pid()` (the case's control), or its role is in `own-backend`.
 
 ## `own-backend`

@@ -1,7 +1,7 @@
 # What a backend takes in at its start
 
 A backend fixes some things when it logs in, or when it first needs them. A client that is moved between backends then meets those of other moments.
-Five cases stored wrong values or answered wrongly in silence. Three are closed, one of them leaving a narrower case, and two stay.
+Five cases stored wrong values or answered wrongly in silence. Each has a section here.
 
 ## Half a `DateStyle`
 
@@ -61,8 +61,42 @@ Only the name finds such a setting, and the name is in a dead row. So a proxy mu
 the catalog, as each does in its first transaction: to pin for that is to share no backend. In the second, it would have to distrust each login that overlaps any commit.
 
 One trace is left in the second case. While another session holds an older snapshot, a scan counts the dead index entry (1, against 0 with no such snapshot).
-To rely on it, the node would keep a second connection in a transaction around every login. We did not build that: the fault needs two commands within one login's few milliseconds.
+That was first judged too dear, and [is now built](#a-default-that-comes-and-goes).
 `own-backend` is exact in both cases. [Earlier attempts](what-the-server-does-not-show.md) have more.
+
+## A default that comes and goes
+
+We had called the second case traceless, and had thought that it needs two commands within one login. Both were wrong. One `RESET` is enough, if no backend has logged in since the `SET`.
+And the server leaves two traces, neither of which is enough alone. So a new backend now serves only if one of them proves that its login read no row which has gone (`login.Passing`).
+
+| Option | Verdict |
+|---|---|
+| List the settings whose source is a default | What we had. It misses custom settings. Deleted, since the proofs below cover all |
+| The server's count of rows fetched through the catalog's index, before and after | **Chosen, first.** A login publishes its counts before it is ready, so the proof is exact. But any other login of a role with a default spoils it, and a busy server would never give it |
+| The dead index entry, with no snapshot held | Rejected on paper. The next login of that role, or a second `RESET`, removes it |
+| The same, asked in the packet that ends the login | Rejected on paper. It shrinks the window to the server's own time between two transactions, and does not close it |
+| The dead index entry, under a snapshot from before the login | **Chosen, while the count fails.** One snapshot serves all dials under way, for 2 s at most. A bitmap scan under `EXPLAIN ANALYZE` counts entries and rows, even with `track_counts` off |
+
+Behind a long transaction, and on a standby, old dead entries stay. Then the dial is repeated, and passes if their number and the oldest transaction are both the same.
+A dial without a proof is repeated until its request's wait ends, with a clear error. Before, the second doubtful backend served one lease; now only a client's own trial login gets one, as it could directly.
+
+**Cost.** One more query for each login, and three where the count fails. A server that has never had a default passes by the size of that index. On another, the first login that meets a spoiled count is made twice,
+and a backend of the node's own is idle in a transaction while others log in. Where the node has none of its own, it must wait for a moment without other logins.
+
+`wrong-default-that-comes-and-goes-among-other-logins-stays-in-a-backend` erases the entry by a login, a `RESET` and a `VACUUM`, and plays a long transaction and `track_counts = off`.
+
+## Another client's name, while logins are refused
+
+A backend that has had a custom setting reads its name as `''` for good. While the server refused the role's old password, a client that lacked the name got such a backend, and read `''` for NULL.
+We had listed that as cosmetic. It is a silent wrong answer: a column's default of `current_setting('app.tenant', true)` stores it.
+
+To give such a client no backend was [tried and undone](what-the-server-does-not-show.md), since it stops a role's workers. Now it gets the backend, and only a statement or flush that may read a custom setting gets 28000, before it runs.
+The proof knows that from `SHOW`, from `current_setting` of a name that may have a dot, and from all code that it cannot read.
+
+## A burst on a new channel
+
+`loss-burst-on-a-new-channel-ends-its-listener` loses no data, and is not silent. We ran it with an insert in the same transaction: the row was stored, and the client had every tag and its ReadyForQuery.
+Then it got FATAL 53200. A notification is stored nowhere, and is only due to a session that is connected. A direct listener whose session ends misses the rest too, and knows by the same sign that it must read again.
 
 ## The changed tests
 

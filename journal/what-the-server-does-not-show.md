@@ -42,5 +42,5 @@ A fourth tried to make a backend compile again, as SQL on 15 and 18: `ALTER FUNC
 To refuse a read of another client's name would break `TestRotatedPasswordWithAnotherClientsCustomSetting`, which demands that such a client goes on. That was not built.
 
 A fifth built the rule that fails closed: such a backend serves no client that lacks the name. The case's first reader then waited for 30 s and got 53300, as any such client would, whatever its statement.
-That would stop a role's workers for as long as its password is old, so it was undone. To refuse only statements that may read the name is left to try. It would fail each write under an
-audit trigger that allows for `''`, and the case would still differ from a direct connection.
+That would stop a role's workers for as long as its password is old, so it was undone. To refuse only statements that may read the name was [built later](settings-at-a-login.md#another-clients-name-while-logins-are-refused), although it fails each write under an
+audit trigger that allows for `''`.

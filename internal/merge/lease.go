@@ -79,6 +79,10 @@ func (e *Engine) leaseFor(ctx context.Context, s scope, r pool.Request) (pooledL
 	if err != nil {
 		return pooledLease{}, err
 	}
+	if s.customs && !pooled.Conn.Suits(s.settings) {
+		pooled.Release()
+		return pooledLease{}, pool.NeedsNewBackend()
+	}
 	if pooled.Conn.Settings() != s.settings {
 		limited, cancel := context.WithTimeout(e.ctx, e.patience.Other)
 		defer cancel()

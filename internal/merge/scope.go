@@ -16,6 +16,7 @@ type scope struct {
 	settings settings.Set // those of its flushes
 	dialect  sqltext.Dialect
 	pathless bool // it stands for any search_path
+	customs  bool // its statements may read custom settings
 }
 
 // withoutPath returns the pathless scope for one that sets search_path.
@@ -84,7 +85,7 @@ func newScopes(login backend.Login, values settings.Set, dialect sqltext.Dialect
 		values = values.Without(name)
 	}
 	values = values.WithAll(flushSettings...).WithAll(limits.settings()...)
-	s.custom = unique.Make(scope{login: login, settings: values, dialect: dialect})
+	s.custom = unique.Make(scope{login: login, settings: values, dialect: dialect, customs: true})
 	for name, value := range values.All() {
 		if settings.IsCustom(name) {
 			s.compiles = s.compiles || strings.HasPrefix(name, "plpgsql.")

@@ -34,7 +34,9 @@ func (s *scanner) command(c cursor) {
 		if rest.is("prepared") || s.origin == fromTemplate && !rest.done() {
 			s.Kinds |= Definitions | Writes
 		}
-	case "show", "fetch", "move":
+	case "show":
+		s.Kinds |= varies | resumes | ShowsCustom
+	case "fetch", "move":
 		s.Kinds |= varies | resumes
 	case "notify":
 		s.Kinds |= Writes | Notifies

@@ -1,6 +1,6 @@
 # A default that comes and goes during a login stays in that backend
 
-**Partly open.** Found by a model testing the handling of changed defaults.
+[Since closed](../settings-at-a-login.md#a-default-that-comes-and-goes), by a design that replaces the one below. Found by a model testing the handling of changed defaults.
 
 **How it shows.** A role's default is changed and changed back while one backend logs in. Later clients get the value that has gone.
 

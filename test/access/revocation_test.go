@@ -99,7 +99,11 @@ func TestRotatedPasswordWithAnotherClientsCustomSetting(t *testing.T) {
 	clients := dialMany(t, s.app.Via(harness.StartProxy(t, s.URL).Addr), 2)
 	s.exec(t, "ALTER ROLE app PASSWORD 'second'")
 	clients[0].MustQuery(t, "SET app.tenant = 'acme'")
-	expect(t, "the other's tenant", value(clients[1], "SELECT concat('none', current_setting('app.tenant', true))"), "none")
+	expect(t, "the other's query", value(clients[1], "SELECT current_setting('session_authorization')"), "app")
+	expect(t, "the other's insert", value(clients[1], insert), "app")
+	if replies := clients[1].Query("SELECT current_setting('app.tenant', true) IS NULL"); replies.Code() != "28000" && !slices.Equal(replies.Rows(), []string{"t"}) {
+		t.Errorf("the other's tenant:\n%v", replies)
+	}
 	expect(t, "its own", value(clients[0], "SHOW app.tenant"), "acme")
 }
 

@@ -20,7 +20,7 @@ const (
 // KindsOf returns all that a statement may do.
 func KindsOf(v *plain.Verdict) plain.Kinds {
 	if v.Level == plain.Owner {
-		return v.Kinds | Anything | plain.Writes
+		return v.Kinds | Anything | plain.Writes | plain.ShowsCustom
 	}
 	return v.Kinds
 }

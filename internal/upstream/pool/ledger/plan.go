@@ -115,7 +115,7 @@ func (l *Ledger) planRefused(r *Request, now time.Time) (m move, settled bool) {
 	if victim := l.cheapest(r.mayConvert); victim != nil {
 		return replace(victim), true
 	}
-	// On such a backend another client's custom setting reads as '' in place of NULL. The only other choice is to end the session.
+	// On such a backend another client's custom setting reads as '' in place of NULL, so the caller refuses what may read one.
 	used := func(s *Slot) bool {
 		return s.group == q.group && s.kind != backend.Own && q.starts(s) && !s.conn.Suits(r.Want) && !q.leaves(s)
 	}
