@@ -20,6 +20,7 @@ type commands struct {
 	Seeds   seedsCmd   `cmd:"" help:"Run whole workloads drawn from seeds, each beside its own ceilings."`
 	Workers workersCmd `cmd:"" help:"Run a whole application of workers, beside direct connections."`
 	Apps    appsCmd    `cmd:"" help:"Run reads by key, an API, an ORM and a gateway, beside PgBouncer."`
+	Tenancy tenancyCmd `cmd:"" help:"Run loads of many nodes, zones, tenants or roles, each beside a rival."`
 	Pgbench pgbenchCmd `cmd:"" help:"Run five pgbench loads through a proxy, beside PgBouncer."`
 	Show    showCmd    `cmd:"" help:"Print a workload's schema and statements."`
 	Suite   suiteCmd   `cmd:"" help:"Run named scenarios, and print a line for each."`

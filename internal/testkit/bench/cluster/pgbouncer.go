@@ -29,6 +29,7 @@ type PgBouncerOptions struct {
 	Program   string
 	Processes int
 	Backends  int      // for each role and database, which the processes divide
+	Total     int      // backends of all roles in a database, likewise; 0 is no limit
 	Clients   int      // at most, on each process
 	Roles     []string // that may log in, by trust
 }
@@ -45,6 +46,7 @@ auth_type = trust
 auth_file = %s
 pool_mode = transaction
 default_pool_size = %d
+max_db_connections = %d
 max_client_conn = %d
 max_prepared_statements = 200
 log_connections = 0
@@ -80,7 +82,7 @@ func (c *Cluster) StartPgBouncer(ctx context.Context, o PgBouncerOptions) (_ *Pg
 	users, config := filepath.Join(b.dir, "users"), filepath.Join(b.dir, "pgbouncer.ini")
 	if err := errors.Join(
 		os.WriteFile(users, roles, 0o600),
-		os.WriteFile(config, fmt.Appendf(nil, pgBouncerConfig, host, serverPort, port, users, o.Backends/o.Processes, o.Clients+1), 0o600),
+		os.WriteFile(config, fmt.Appendf(nil, pgBouncerConfig, host, serverPort, port, users, o.Backends/o.Processes, o.Total/o.Processes, o.Clients+1), 0o600),
 	); err != nil {
 		return nil, err
 	}

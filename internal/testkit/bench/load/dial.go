@@ -84,6 +84,15 @@ func (d *dialer) dial(ctx context.Context, node int, role string, settings map[s
 
 // Connect logs in as the URL says, at another address unless that is empty.
 func Connect(ctx context.Context, url, addr string) (*pgx.Conn, error) {
+	config, err := ConfigAt(url, addr)
+	if err != nil {
+		return nil, err
+	}
+	return pgx.ConnectConfig(ctx, config)
+}
+
+// ConfigAt returns the configuration of such a login.
+func ConfigAt(url, addr string) (*pgx.ConnConfig, error) {
 	config, err := pgx.ParseConfig(url)
 	if err != nil {
 		return nil, err
@@ -95,7 +104,7 @@ func Connect(ctx context.Context, url, addr string) (*pgx.Conn, error) {
 		}
 		config.Config = *moved
 	}
-	return pgx.ConnectConfig(ctx, config)
+	return config, nil
 }
 
 // Skew returns the most by which the clock of a database on another machine has lately differed from ours.
