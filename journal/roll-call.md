@@ -75,7 +75,7 @@ Keeping only the latest reading let a slow answer, which had the new run's log, 
 A node that gets none before the standby streams again still cannot tell.
 What is left is a copy that was worked on beside the running primary, got ahead of it, and crashed. Only a seal could show that.
 So is a listed standby that is not the synchronous one: without `pg_monitor`, neither server tells who streams from whom.
-Either could be closed by ending clients at every crash, or at every synchronous failover, as direct ones are ended. That would cost all users their connections for the sake of two rare setups, and no further row would be saved.
+Either could be closed by ending clients at every crash, or at every synchronous failover, as direct ones are ended. That seemed too dear at first. [evidence-for-staying](evidence-for-staying.md) closes both.
 
 ## A killed node's statement
 

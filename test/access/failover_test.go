@@ -37,14 +37,6 @@ func (f footing) prepare(t *testing.T, s site) {
 	}
 }
 
-// third returns a further host. A node relies on a synchronous standby only if no other host could be the one promoted.
-func (f footing) third(addr string) []string {
-	if f == synchronous {
-		return nil
-	}
-	return []string{addr}
-}
-
 // settle goes just before the fault.
 func (f footing) settle(t *testing.T, s site) {
 	if f == caughtUp {

@@ -123,7 +123,9 @@ func TestUserInUpstreamMayOnlyNameThePrimary(t *testing.T) {
 
 // A crash looks the same as a restored snapshot. Only the standby can show that nothing is lost, in time for a client that has just written.
 func TestCrashEndsNoClientWhoseCommitsTheSynchronousStandbyShows(t *testing.T) {
-	eachSite(t, func(t *testing.T, s site) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := newSite(t, localpg.Options{Install: install, HBA: passwordRules, Settings: map[string]string{"track_commit_timestamp": "on"}})
 		standby := startStandby(t, s)
 		synchronous.prepare(t, s)
 		proxy := harness.StartProxy(t, hostsURL(s.Addr, standby.Addr))

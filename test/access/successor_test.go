@@ -2,7 +2,6 @@ package access
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -15,7 +14,7 @@ func TestNodeLeavesAFencedPrimaryOnlyForItsSuccessor(t *testing.T) {
 		standby, stranger := startStandby(t, s), harness.StartPostgres(t, localpg.Options{Install: s.Install})
 		f.prepare(t, s)
 		harness.Must(t, stranger.Shutdown())
-		proxy := harness.NewProxy(t, hostsURL(slices.Concat([]string{s.Addr}, f.third(stranger.Addr), []string{standby.Addr})...))
+		proxy := harness.NewProxy(t, hostsURL(s.Addr, stranger.Addr, standby.Addr))
 		proxy.Start(t)
 		harness.Eventually(t, "the node to start", func() bool { return proxy.Ready() || proxy.UseIfAsked(t, s.Addr) })
 		harness.Must(t, stranger.Restart(t.Context()))

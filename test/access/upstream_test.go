@@ -51,7 +51,7 @@ func TestFailover(t *testing.T) {
 	eachFailover(t, func(t *testing.T, s site, f footing) {
 		standby := startStandby(t, s)
 		f.prepare(t, s)
-		proxy := harness.NewProxy(t, hostsURL(append(f.third(harness.FreeAddr(t)), standby.Addr, s.Addr)...))
+		proxy := harness.NewProxy(t, hostsURL(harness.FreeAddr(t), standby.Addr, s.Addr))
 		proxy.Start(t)
 		harness.Eventually(t, "the node to start", func() bool { return proxy.Ready() || proxy.UseIfAsked(t, s.Addr) })
 		clients := dialMany(t, s.app.Via(proxy.Addr), 3)

@@ -45,8 +45,11 @@ func (r *rig) expectIntact(c idler) {
 	}
 }
 
+// tracksCommits lets a node tell a crash from a copy that has got ahead.
+var tracksCommits = map[string]string{"track_commit_timestamp": "on"}
+
 func TestPrimaryRestart(t *testing.T) {
-	eachOwnServer(t, nil, func(r *rig) {
+	eachOwnServer(t, tracksCommits, func(r *rig) {
 		idle := r.newIdler()
 		for _, stop := range []func() error{r.pg.Shutdown, r.pg.Crash} {
 			inTransaction, during := r.dial(), r.dial()
@@ -72,7 +75,7 @@ func TestPrimaryRestart(t *testing.T) {
 // With the database away for good, a row is refused after a bounded wait and
 // its connection stays usable.
 func TestRowIsRefusedWhilePrimaryIsDown(t *testing.T) {
-	eachOwnServer(t, nil, func(r *rig) {
+	eachOwnServer(t, tracksCommits, func(r *rig) {
 		known, unknown := r.dial(), r.dial()
 		r.insertMerged(known)
 		harness.AwaitCheck(r, r.pg.Admin())

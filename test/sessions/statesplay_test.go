@@ -105,7 +105,7 @@ type faultStage struct {
 
 func newFaultStage(t *testing.T, install localpg.Install) *faultStage {
 	backends := fmt.Sprint(3 * len(holdings) * len(transactionStates))
-	settings := map[string]string{"fsync": "off", "max_connections": "1000", "max_locks_per_transaction": "10"}
+	settings := map[string]string{"fsync": "off", "max_connections": "1000", "max_locks_per_transaction": "10", "track_commit_timestamp": "on"}
 	s := &faultStage{server: harness.StartPostgres(t, localpg.Options{Install: install, Settings: settings})}
 	createRoles(t, s.server)
 	s.server.Admin().Exec(t, "CREATE ROLE alone LOGIN IN ROLE app", schema)

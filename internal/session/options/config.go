@@ -16,8 +16,10 @@ type Config struct {
 	ClientStallTimeout time.Duration `name:"client-stall-timeout" default:"15m" help:"How long a client that holds a backend may leave its replies unread before it is disconnected."`
 	LabelledLogins     uint16        `name:"max-labelled-logins" default:"100" help:"How many pairs of database and role are named in the metrics. The rest count as (other). With 0, no metric names either."`
 	UnprovedCode       string        `name:"unproved-code" default:"pin" enum:"pin,share" reload:"" help:"After code that cannot be proved to leave nothing in the session, such as SQL from a table: pin its client until it leaves, or share the backend and lose what the server cannot list."`
-	OwnBackend         []string      `name:"own-backend" placeholder:"ROLE" reload:"" help:"Roles whose clients each get a backend at login and keep it, as in session pooling; * stands for all. Each takes a pin, and none of their writes merge."`
-	PlainFunctions     []string      `name:"plain-functions" placeholder:"FUNCTION" reload:"" help:"Functions that you vouch for, each as name or schema.name: they leave nothing in the session, do not lower synchronous_commit, and use pg_backend_pid() only to log it. That function may be named too."`
+	// OwnBackend makes a role's sessions exact in all that sharing a backend could show. It is empty because each such client takes
+	// a server connection, and merges nothing. List the roles of tools that meet a limit of sharing. See journal/process-ids.md.
+	OwnBackend     []string `name:"own-backend" placeholder:"ROLE" reload:"" help:"Roles whose clients each get a backend at login and keep it, as in session pooling; * stands for all. Each takes a pin, and none of their writes merge."`
+	PlainFunctions []string `name:"plain-functions" placeholder:"FUNCTION" reload:"" help:"Functions that you vouch for, each as name or schema.name: they leave nothing in the session, do not lower synchronous_commit, and use pg_backend_pid() only to log it. That function may be named too."`
 }
 
 const maxRoleName = 63

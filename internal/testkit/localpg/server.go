@@ -3,12 +3,14 @@ package localpg
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -55,7 +57,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 }
 
 // Standby starts a streaming standby of s, with the application name
-// "standby". It has s's install, and s's settings where options gives none,
+// "standby" and a slot of its own. It has s's install, and s's settings where options gives none,
 // except that it waits for no synchronous standby of its own.
 func (s *Server) Standby(ctx context.Context, options Options) (*Server, error) {
 	settings := map[string]string{"synchronous_standby_names": ""}
@@ -66,7 +68,7 @@ func (s *Server) Standby(ctx context.Context, options Options) (*Server, error) 
 	}
 	return create(ctx, options, func(standby *Server) error {
 		return standby.run(ctx, "pg_basebackup", "--pgdata", standby.DataDir(), "--write-recovery-conf",
-			"--checkpoint", "fast", "--no-sync", "--dbname", s.socket()+" application_name=standby")
+			"--create-slot", "--slot", "standby_"+strings.ToLower(rand.Text()), "--checkpoint", "fast", "--no-sync", "--dbname", s.socket()+" application_name=standby")
 	})
 }
 

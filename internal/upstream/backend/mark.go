@@ -48,7 +48,6 @@ type Mark struct {
 
 	Standby bool // commits wait for one
 	Absent  bool // too few replication connections may be such
-	Several bool // there are several such connections
 }
 
 // commitNews is what the Own backends have last shown of the primary's commits.
@@ -95,7 +94,7 @@ func Quorum(names string) int {
 
 const markSQL = `SELECT pg_catalog.pg_current_snapshot(), ` + StandbySQL + `,
 ` + CandidatesSQL + `,
-EXISTS (SELECT FROM pg_catalog.pg_stat_get_wal_senders() OFFSET 1), pg_catalog.current_setting('synchronous_standby_names')`
+pg_catalog.current_setting('synchronous_standby_names')`
 
 // TakeMark renews the LastMark of all backends. c must be an Own one.
 func (c *Conn) TakeMark(ctx context.Context) error {
@@ -105,7 +104,7 @@ func (c *Conn) TakeMark(ctx context.Context) error {
 		return err
 	}
 	candidates, _ := strconv.Atoi(rows[0][2])
-	mark := &Mark{Snapshot: rows[0][0], Run: c.Run(), At: at, Standby: rows[0][1] == "t", Absent: candidates < Quorum(rows[0][4]), Several: rows[0][3] == "t"}
+	mark := &Mark{Snapshot: rows[0][0], Run: c.Run(), At: at, Standby: rows[0][1] == "t", Absent: candidates < Quorum(rows[0][3])}
 	for old := c.LastMark(); (old == nil || old.At.Before(at)) && !c.commits.mark.CompareAndSwap(old, mark); {
 		old = c.LastMark()
 	}

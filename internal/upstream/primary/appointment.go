@@ -11,6 +11,7 @@ import (
 type Appointment struct {
 	Run            // its Started is "" if the newest process has yet to meet it
 	Follows string // as in the newest process's Sighting of it as a standby
+	Slot    string // likewise
 }
 
 var errNotAppointed = errors.New("the node's newest process does not use it")

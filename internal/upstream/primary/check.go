@@ -37,7 +37,7 @@ func (u *Upstream) Check(ctx context.Context, c *backend.Conn) (loaded string, e
 	}
 	if c.ReadCommitNews(ctx); !u.Config().Standby {
 		u.confirmProgress()
-		u.followTally(ctx, c)
+		u.sealRun(ctx, c)
 		u.testify(ctx, c)
 	}
 	return rows[0][2], nil

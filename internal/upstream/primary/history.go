@@ -23,12 +23,14 @@ const always Moment = 1
 type milestone struct {
 	lsn    uint64
 	before Moment
+	seal   commitSeal
 }
 
 // history follows the primary's commits from one health check to the next.
 type history struct {
 	of       Run
-	tally    tally
+	senders  []sender // at the latest check
+	quorum   quorum
 	flushed  uint64   // at the latest check
 	received receipts // see noteStandby
 	rewinds  uint64   // how many primaries have lacked what a check had seen
@@ -37,7 +39,7 @@ type history struct {
 	latest, preceding milestone
 	snapshot          string // at the latest
 	doubt             Moment // see TakeDoubt
-	unmeasured        bool   // that doubt is only for want of a position
+	excused           bool   // a planned switchover lifts that doubt
 }
 
 // progressSQL also says whether no transaction that has written is still open, as one is that waits for a standby.
@@ -58,11 +60,11 @@ func (u *Upstream) flushed() uint64 {
 }
 
 // TakeDoubt returns the moment from which clients may have seen commits that the primary lacks, once. Zero is none.
-// Where the servers withhold their positions, a planned switchover is taken to have lost nothing.
+// A planned switchover has lost nothing if the successor's log ends with the primary's, or the servers withhold their positions.
 func (u *Upstream) TakeDoubt(planned bool) (since Moment) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if since, u.history.doubt = u.history.doubt, 0; planned && u.history.unmeasured {
+	if since, u.history.doubt = u.history.doubt, 0; planned && u.history.excused {
 		return 0
 	}
 	return since
@@ -71,7 +73,7 @@ func (u *Upstream) TakeDoubt(planned bool) (since Moment) {
 // resume begins the history of a new run, and reports whether that has lost commits which a check had seen. It needs u.mu.
 func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool) {
 	h := &u.history
-	h.unmeasured = h.doubt == 0 && (next.Resumed == Resumption{} || p.Position == Position{})
+	h.excused = h.doubt == 0 && (next.Resumed == Resumption{} || p.Position == Position{} || h.isPromoted(*p, seen, next) && h.endsAt(next.Resumed.LSN))
 	switch {
 	case h.of.Started == "", next.Started == h.of.Started && !u.Config().Standby:
 	case u.Config().Standby: // it may be behind what clients have read
@@ -80,7 +82,7 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 		rewound = next.mayBeOf(h.of.Place)
 		h.rewinds++
 	default:
-		if since := h.lostSince(*p, seen, next, u.hasSoleStandby()); since != 0 {
+		if since := h.lostSince(*p, seen, next); since != 0 {
 			h.doubt = min(cmp.Or(h.doubt, since), since)
 		}
 	}
@@ -88,53 +90,57 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 		p.Position = Position{}
 	}
 	p.Confirmed, p.Alive = p.Position, time.Now()
-	h.of, h.flushed, h.snapshot, h.tally = next.Run, 0, "", tally{}
-	h.received, h.preceding, h.latest = nil, milestone{}, milestone{next.Resumed.LSN, h.nextMoment()}
+	h.of, h.flushed, h.snapshot, h.senders, h.quorum = next.Run, 0, "", nil, quorum{}
+	h.received, h.preceding, h.latest = nil, milestone{}, milestone{lsn: next.Resumed.LSN, before: h.nextMoment()}
 	return rewound
 }
 
 // lostSince returns the moment from which a client may have been told of a commit that the next run lacks, or zero if
 // it has them all. Every client that was answered since then is ended, so whatever proves more of a successor belongs here.
-func (h *history) lostSince(p Progress, seen Sighting, next answer, soleStandby bool) Moment {
-	promoted := next.succeeds(h.of.Place) || seen.Standby
-	// Its recovery ended where it left the primary's history, and not after a crash in a history of its own.
-	forkIsKnown := !next.Resumed.Clean && (next.Timeline == 0 || next.Timeline != h.of.Timeline) && (seen.Standby || !seen.Writes && next.Born.Before(p.Alive))
+// Being ahead of the primary proves nothing by itself, since a copy may have got there by a history of its own.
+func (h *history) lostSince(p Progress, seen Sighting, next answer) Moment {
+	fork, slot := next.Resumed.LSN, cmp.Or(seen.Slot, next.Slot)
+	ranBeside := next.Born.Before(p.Alive)
+	followed := h.isPromoted(p, seen, next) && (seen.Follows == h.of.Started || ranBeside && feeds(h.senders, slot, fork))
+	has := func(m milestone) bool {
+		return m.lsn != 0 && m.lsn <= fork && (followed || slices.Contains(next.seals.commits, m.seal))
+	}
 	switch {
-	case promoted && !forkIsKnown, !promoted && next.traces.ranUnseen(h.tally, p.Alive):
-		return always
-	case promoted && soleStandby && next.Born.Before(p.Alive):
+	case next.seals.scans.spells(h.of.Started): // it was shut down, with all that it had
 		return 0
-	case promoted && !seen.sharesHistory(next.Timeline, h.of): // its log may be longer, and of another branch
-		return always
-	case next.Place == h.of.Place && next.Born.After(p.Alive) && h.received.areWithin(next.Resumed.LSN, next.Born):
+	case followed && ranBeside && h.quorum.waitsFor(slot, fork):
 		return 0
-	case next.Resumed.Clean && h.latest.lsn != 0 && h.latest.lsn <= next.Resumed.LSN: // it was shut down, with all that it had
+	case has(h.latest) && next.Place == h.of.Place && next.Born.After(p.Alive) && h.received.areWithin(fork, next.Born):
 		return 0
+	case has(h.latest):
+		return h.latest.before
+	case has(h.preceding):
+		return h.preceding.before
 	}
-	// Nothing tells a crash from the restore of a snapshot that was taken a moment before it.
-	since := always
-	for _, m := range []milestone{h.preceding, h.latest} {
-		if m.lsn != 0 && m.lsn <= next.Resumed.LSN {
-			since = m.before
-		}
-	}
-	return since
+	return always
 }
 
-// hasSoleStandby reports whether each commit has waited for the only standby that can follow the primary.
-func (u *Upstream) hasSoleStandby() bool {
-	mark := u.LastMark()
-	return mark != nil && mark.Standby && !mark.Several && len(u.Hosts()) <= 2
+// isPromoted reports whether the next run's recovery has ended in a promotion to the next timeline, and not after a crash in a history of its own.
+func (h *history) isPromoted(p Progress, seen Sighting, next answer) bool {
+	isNext := next.Timeline == h.of.Timeline+1 || next.Timeline == 0 && seen.Standby
+	return isNext && !next.Resumed.Clean && (seen.Standby || !seen.Writes && next.Born.Before(p.Alive))
 }
 
-// noteStandby notes how much such a standby has received since the primary failed, if it has run since before that.
+// endsAt reports whether a log is the primary's as of the last check, but for what a shutdown adds: a checkpoint, which an archive puts in a new file.
+func (h *history) endsAt(lsn uint64) bool {
+	const checkpoint, file = 1 << 10, 16 << 20
+	nextFile := h.flushed - h.flushed%file + file
+	return h.latest.lsn <= lsn && (lsn < h.flushed+checkpoint || nextFile <= lsn && lsn < nextFile+checkpoint)
+}
+
+// noteStandby notes how much a standby that all commits wait for has received since the primary failed, if it has run since before that.
 func (u *Upstream) noteStandby(reports []Report) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	h, m := &u.history, u.memory
 	for _, r := range reports {
 		follows := r.State == Standby && r.System == m.System && r.Born.Before(m.Alive) && 0 < m.LSN && m.LSN <= r.LSN
-		if follows && u.hasSoleStandby() {
+		if follows && h.quorum.waitsFor(r.Slot, r.LSN) {
 			h.received = h.received.with(receipt{r.LSN, r.Answered})
 		}
 	}
@@ -191,13 +197,14 @@ func (h *history) advance(kept *Position, now Position, quiet bool) {
 // followHistory is the health check's part.
 func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 	began, moment := time.Now(), u.history.nextMoment()
+	senders := readSenders(ctx, c)
 	rows, err := c.QueryIfAllowed(ctx, progressSQL)
 	switch {
 	case err != nil:
 		return err
 	case rows == nil:
 		u.blindToLoss.Do(func() {
-			u.log.Warn("cannot read the position in the log, so a restart of the primary outside a pause disconnects all clients")
+			u.log.Warn("cannot read the position in the log, so a crash or failover outside a pause disconnects all clients")
 		})
 		return nil
 	case len(rows) != 1 || len(rows[0]) != 4:
@@ -205,13 +212,14 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 	}
 	var q questions
 	row := rows[0]
-	now := Position{q.number(row[0]), q.number(row[1])}
+	now, seal := Position{q.number(row[0]), q.number(row[1])}, readCommitSeal(ctx, c)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if h := &u.history; q.err == nil && c.Generation == u.Generation() && moment > h.latest.before {
 		u.memory.Alive, h.received = began, nil
 		h.advance(&u.memory.Position, now, row[2] == "t" && row[3] != h.snapshot)
-		h.pass(milestone{now.LSN, moment}, row[3])
+		h.pass(milestone{now.LSN, moment, seal}, row[3])
+		h.senders, h.quorum = senders.all, h.quorum.follow(senders, now.LSN)
 	}
 	return q.err
 }

@@ -36,6 +36,7 @@ type Sighting struct {
 	LSN      uint64    // how far it had got then
 	Harmless time.Time // when it was last seen so, or beside a primary that took no rows from the node
 	Follows  string    // the Started of a primary with which it has kept pace. Its own timeline shows late, and may be a namesake
+	Slot     string    // the last replication slot that it has named
 	AheadOf  string    // the Started of a server that has lacked its rows. That one's log may pass it later, and still lacks them
 
 	Writes    bool      // it took writes when it last answered. It may be one of these too:
@@ -148,7 +149,7 @@ func (m Memory) observe(r Report, all []Report, paused bool) Sighting {
 
 // observeFollower is observe for a server that takes no writes, of whose run so much is known.
 func (m Memory) observeFollower(r Report, known Sighting, all []Report) Sighting {
-	s := Sighting{Run: r.Run, At: r.Asked, Harmless: r.Asked, Standby: r.State == Standby || known.isWatched(), LSN: r.LSN, Follows: known.Follows}
+	s := Sighting{Run: r.Run, At: r.Asked, Harmless: r.Asked, Standby: r.State == Standby || known.isWatched(), LSN: r.LSN, Follows: known.Follows, Slot: cmp.Or(r.Slot, known.Slot)}
 	if last := m.Others[r.Address]; last.Started == r.Started || last.LSN == r.LSN { // or it has been rebuilt
 		s.AheadOf = last.AheadOf
 	}

@@ -64,6 +64,7 @@ type Report struct {
 	Answered time.Time // when it had shown the state
 	Born     time.Time // when the run began; zero if unknown
 	LSN      uint64    // how far its log goes
+	Slot     string    // its primary_slot_name
 
 	// The rest is of a Writable one.
 	Resumed   Resumption

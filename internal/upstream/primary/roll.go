@@ -194,7 +194,7 @@ func (r *roll) enter(ctx context.Context, was Memory, choice Choice, chosen answ
 		u.lookBack(ctx)
 	}
 	if isNew || was.Contested {
-		if err := u.announce(ctx, Appointment{chosen.Run, seen.Follows}); err != nil {
+		if err := u.announce(ctx, Appointment{chosen.Run, seen.Follows, seen.Slot}); err != nil {
 			return err
 		}
 	}
@@ -210,8 +210,8 @@ func (r *roll) enter(ctx context.Context, was Memory, choice Choice, chosen answ
 	if next.mayBeOf(was.Place) {
 		next.Progress = u.memory.Progress
 	}
-	if a := u.appointed; a != nil && a.Follows != "" {
-		seen = Sighting{Standby: true, LSN: chosen.LSN, Follows: a.Follows}
+	if a := u.appointed; a != nil && a.Follows+a.Slot != "" {
+		seen = Sighting{Standby: true, LSN: chosen.LSN, Follows: a.Follows, Slot: a.Slot}
 	}
 	rewound := u.resume(&next.Progress, seen, chosen)
 	u.remember(next)

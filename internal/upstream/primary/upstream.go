@@ -31,6 +31,7 @@ type Upstream struct {
 	still      atomic.Bool                  // a pause has taken hold, so no client is told of a commit
 	checked    atomic.Pointer[backend.Conn] // on which the latest check ran
 	candidate  atomic.Pointer[string]       // see DialCandidate
+	unsealed   atomic.Pointer[sealing]      // the last that has failed
 
 	blindToLoss sync.Once  // for a warning
 	choosing    sync.Mutex // held from a call of Choose until its outcome is in force

@@ -27,6 +27,7 @@ FROM pg_control_checkpoint(), pg_control_recovery()`
 	resumedSQL = backend.Alike + `SELECT COALESCE(pg_last_wal_replay_lsn(), checkpoint_lsn) - '0/0',
 (split_part(next_xid, ':', 1)::int8 << 32) + split_part(next_xid, ':', 2)::int8, pg_last_wal_replay_lsn() IS NULL FROM pg_control_checkpoint()`
 
+	slotSQL  = "SHOW primary_slot_name"
 	stuckSQL = backend.Alike + "SELECT current_setting('synchronous_standby_names'), " + backend.CandidatesSQL
 )
 
@@ -44,9 +45,9 @@ func (u *Upstream) ownCaller() caller { return caller{login: u.Own(), kind: back
 // answer is what came of a login at one host. Only a server of the wanted kind leaves a backend.
 type answer struct {
 	Report
-	traces traces
-	conn   *backend.Conn
-	err    error
+	seals seals
+	conn  *backend.Conn
+	err   error
 }
 
 func silence(address string) Report {
@@ -102,7 +103,8 @@ func (u *Upstream) read(c *backend.Conn, a *answer, by caller) (err error) {
 		}
 	}
 	u.mu.Lock()
-	m, inUse, appointed, database := u.memory, u.uses(a.Run), u.appointed, u.history.tally.database
+	m, inUse, appointed := u.memory, u.uses(a.Run), u.appointed
+	sought := []commitSeal{u.history.preceding.seal, u.history.latest.seal}
 	u.mu.Unlock()
 	switch {
 	case unwanted != nil && (appointed != nil || u.Config().Standby):
@@ -124,11 +126,11 @@ func (u *Upstream) read(c *backend.Conn, a *answer, by caller) (err error) {
 	}
 	own := by.login.User == u.Own().User && by.login.Database == u.Own().Database
 	if a.State == Writable {
-		a.traces = q.readTraces(a.Resumed.Clean, database)
+		a.seals = q.readSeals(sought)
 		a.Witnessed = own && q.findWitness(u.Hosts())
 	}
 	// A client's role may just lack the right, so only the proxy's own login may accept a server that does not tell.
-	untold := a.System == "" || !u.Config().Standby && (a.Timeline == 0 || a.State == Writable && a.Resumed == Resumption{})
+	untold := a.System == "" || !u.Config().Standby && (a.Timeline == 0 || a.State == Writable && (a.Resumed == Resumption{} || !a.seals.read))
 	if untold && !own {
 		a.Started = ""
 		return cmp.Or(q.err, unwanted, errors.New("the role may not read its timeline, and the proxy's own login has yet to"))
@@ -175,6 +177,9 @@ func (q *questions) readLog(a *answer) {
 	}
 	if row := q.ask(sql, 2); row != nil {
 		a.Timeline, a.LSN = q.number(row[0]), q.number(row[1])
+	}
+	if row := q.ask(slotSQL, 1); row != nil {
+		a.Slot = row[0]
 	}
 	if a.Answered, a.Born = time.Now(), q.moment(uptimeSQL); a.State != Writable {
 		return

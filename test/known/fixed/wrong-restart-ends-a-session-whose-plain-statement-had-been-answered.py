@@ -15,7 +15,7 @@ from rig import CONTROL, expect, main, until
 
 
 def case(site):
-    server = site.postgres()
+    server = site.postgres(track_commit_timestamp="on")
     server.sql("CREATE TABLE orders (amount int CHECK (amount > 0))")
     link = site.relay(server)
     node = site.proxy(link)

@@ -68,7 +68,7 @@ func (s *site) startServers(ctx context.Context) (err error) {
 		options := localpg.Options{Install: s.config.Install, Dir: s.config.Dir, Settings: map[string]string{
 			"synchronous_standby_names": "standby",
 			"shared_buffers":            "512MB", "min_wal_size": "256MB", "max_wal_size": "512MB", "wal_keep_size": "1GB",
-			"wal_retrieve_retry_interval": "100ms",
+			"wal_retrieve_retry_interval": "100ms", "track_commit_timestamp": "on",
 		}}
 		if s.primary, err = cluster.StartDatabase(ctx, nil, options); err != nil {
 			return err

@@ -1,0 +1,88 @@
+package primary
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+// Without special rights, only a replication slot tells who streams from whom: the primary shows which of its WAL senders
+// has it, and a standby shows its primary_slot_name. A name would not do, since a standby's copy inherits that.
+
+const sendersSQL = `SELECT pg_catalog.current_setting('synchronous_standby_names'), w.pid,
+(SELECT application_name FROM pg_catalog.pg_stat_get_activity(w.pid) WHERE w.pid IS NOT NULL), s.slot_name, s.restart_lsn OPERATOR(pg_catalog.-) '0/0'
+FROM (SELECT) one LEFT JOIN pg_catalog.pg_stat_get_wal_senders() w ON true
+LEFT JOIN pg_catalog.pg_get_replication_slots() s ON pg_catalog.int4eq(s.active_pid, w.pid) ORDER BY w.pid`
+
+// sender is one of the primary's replication connections.
+type sender struct {
+	pid, name string
+	slot      string // or ""
+	flushed   uint64 // how much of the log its standby had, if it has a slot
+}
+
+// senders is what a check has seen of them.
+type senders struct {
+	setting string // synchronous_standby_names
+	all     []sender
+}
+
+// readSenders returns none if the server does not tell. A lost backend fails the next check.
+func readSenders(ctx context.Context, c *backend.Conn) (s senders) {
+	rows, _ := c.QueryIfAllowed(ctx, sendersSQL)
+	for _, row := range rows {
+		if s.setting = row[0]; row[1] != "" {
+			flushed, _ := strconv.ParseUint(row[4], 10, 64)
+			s.all = append(s.all, sender{row[1], row[2], row[3], flushed})
+		}
+	}
+	return s
+}
+
+// feeds reports whether a server with a slot's name, and the log up to lsn, is the standby of one of the senders.
+func feeds(senders []sender, slot string, lsn uint64) bool {
+	return slot != "" && slices.ContainsFunc(senders, func(s sender) bool { return s.slot == slot && s.flushed <= lsn })
+}
+
+var (
+	quorumPrefix = regexp.MustCompile(`(?i)^\s*(?:(?:any|first)\s+)?\d+\s*\(`)
+	standbyName  = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,()"]+`)
+)
+
+// candidates returns the senders whose word may release a commit.
+func (s senders) candidates() []sender {
+	names := standbyName.FindAllString(quorumPrefix.ReplaceAllString(s.setting, ""), -1)
+	return slices.DeleteFunc(slices.Clone(s.all), func(one sender) bool {
+		return !slices.ContainsFunc(names, func(name string) bool {
+			if name[0] == '"' {
+				name = strings.ReplaceAll(name[1:len(name)-1], `""`, `"`)
+			}
+			return name == "*" || strings.EqualFold(name, one.name)
+		})
+	})
+}
+
+// quorum says that each commit past a place in the log has waited for so many of its members. It is zero if none need have.
+type quorum struct {
+	senders
+	needs int
+	past  uint64
+}
+
+// follow takes a check's senders, and how far the log went once it had read them. Any change begins another quorum.
+func (q quorum) follow(s senders, flushed uint64) quorum {
+	now := quorum{senders{s.setting, s.candidates()}, backend.Quorum(s.setting), flushed}
+	if now.setting == q.setting && slices.EqualFunc(now.all, q.all, func(a, b sender) bool { return a.pid == b.pid }) {
+		now.past = q.past
+	}
+	return now
+}
+
+// waitsFor reports whether every commit has reached the standby with a slot, which has the log up to lsn.
+func (q quorum) waitsFor(slot string, lsn uint64) bool {
+	return len(q.all) == q.needs && q.past <= lsn && feeds(q.all, slot, lsn)
+}

@@ -1,0 +1,42 @@
+# A client stays only on evidence
+
+**Problem.** [The roll call](roll-call.md#a-crash-looks-like-a-restore) left two ways for a client to outlive a row that it was told of. Both came from one habit:
+the node kept its clients unless something spoke against the next server. A copy that is ahead in its log passed for a crash, and the only listed standby passed for the synchronous one.
+Looking for the habit found two more: the same copy put through a promotion, and a cold copy that had more sessions and transactions than the primary, which passed for a clean restart.
+
+Now `lostSince` ends every client that has had an answer, unless one of four things speaks for the server.
+
+## That it descends from the primary's run
+
+| Option | Outcome |
+|---|---|
+| Counters and times that a copy would get wrong | What there was. Each is an inequality, which a busier copy satisfies. Deleted |
+| A pattern of committed and aborted transactions | Rejected on paper. It gives one bit for each transaction ID, so each node would burn dozens a second, and write to a database that it only serves |
+| The log ends exactly where the last check saw it | Rejected on paper. It holds only for an idle server, and after a switch of WAL files a copy can match it |
+| The standby streams from the restarted primary, and so accepts its log | Exact, but comes up to 5 s late, and all clients would have to wait for it. Not tried |
+| **The last commit's ID and microsecond** | Chosen for a crash. It needs `track_commit_timestamp`, and no right. Without it a crash ends clients, as it does directly |
+| **A number in the statistics** | Chosen for a clean restart, since only that keeps them. Any role can raise a catalog's count of scans, so nodes raise one until it spells the run's start. It writes nothing, and costs about 10 ms once |
+| **A standby was seen to keep pace, or has a slot of the primary's** | Chosen for a promotion. Before, any standby on the first timeline was taken to have followed |
+
+The number needs two counts. With one, the first node to reach the new run would overwrite it before the others had looked. It is derived from the run, so no node has to remember it.
+
+One wrong guess: that this covered all ordinary procedures. A switchover by `PAUSE` and `RELOAD` goes to a standby that was never listed and may have no slot, and an old case failed.
+There the successor's log must end where the primary's did, but for the shutdown's checkpoint. That is weaker than a seal, so it counts only in a pause.
+
+## That it is the synchronous standby
+
+| Option | Outcome |
+|---|---|
+| One replication connection, and two listed hosts | What there was. A cascade defeats it, and three members got nothing from it |
+| The sender's `application_name` is the standby's `cluster_name` | Rejected. Patroni gives all members the cluster's name there, Debian gives all `15/main`, and a cascade that was made by `pg_basebackup` inherits its parent's |
+| The standby's receiver ends with the primary | Rejected. So does a cascade's, if the primary and its standby share a site |
+| Addresses and start times of the two processes | Needs `pg_monitor` |
+| **The replication slot** | Chosen. Every role sees which sender has it, how far its standby has got, and that standby's `primary_slot_name`. Patroni and CloudNativePG use slots by default |
+
+A standby counts if the senders that match `synchronous_standby_names` are exactly as many as a commit needs, and it has the log from when they became so.
+
+## What no node can see
+
+If `synchronous_standby_names` is relaxed, a commit is released and the primary dies, all between two health checks, the node still believes in its standby.
+Only a query behind every commit could show that, since a reload releases commits that are already waiting. Patroni promotes no member in that state.
+So that the window stays that short, a standby that has left the primary counts no longer, although commits then wait.
