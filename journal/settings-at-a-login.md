@@ -43,9 +43,7 @@ Its version was the server's count of changed rows, which lags by up to ten seco
 | Read it by `COPY`, which plans nothing | Not built: it sends the whole table for each new client, and does not help under row security |
 | A backend that has projected serves no client that logs in or first projects later | **Chosen.** 160 reads of 40 clients cost 44 backends, where direct clients cost 40 |
 
-**Open:** `wrong-first-projection-within-a-transaction-is-old-for-seconds`, found while we fixed this, and with any owner. A direct backend reads each row at its own first use of that
-SRID, and the node cannot see which SRIDs a statement meets. To be exact it would have to scan the table ahead of every statement that may project, and refuse within a transaction.
-The old value is the one that a direct client gets for good if it has used the row once before.
+That left `wrong-first-projection-within-a-transaction-is-old-for-seconds`, with any owner. [Its fix](projections.md) has replaced this rule.
 
 ## Two that leave no trace
 
@@ -63,6 +61,22 @@ the catalog, as each does in its first transaction: to pin for that is to share 
 One trace is left in the second case. While another session holds an older snapshot, a scan counts the dead index entry (1, against 0 with no such snapshot).
 That was first judged too dear, and [is now built](#a-default-that-comes-and-goes).
 `own-backend` is exact in both cases. [Earlier attempts](what-the-server-does-not-show.md) have more.
+
+### Whether the first can be refused
+
+The check has since learnt to [tell first uses from DDL](first-uses.md), so we tried again. A refusal is possible only by a rule that also hits a client to which nothing has happened.
+
+| A client's transaction calls a function while | Its scans and fetches of `pg_proc` by name and by OID, on 15 and 18 | The body afterwards | `app.tenant` |
+|---|---|---|---|
+| A body that calls `set_config` is deployed, and then replaced | 4, 4, 1, 1 | The new one | `acme` |
+| Only that replacement is deployed | 4, 4, 1, 1 | The new one | NULL |
+
+So what is done to the first client is done to each whose transaction overlaps an ordinary deployment. [The patch](owner-at-an-unexplained-read.patch) makes an owner at each read that no stamp accounts for.
+The case is right with it on 15 and 18. But of 60 clients on 24 backends, 44 got 53300 within 4 s with no DDL at all, since a cold backend's reads are such; 44 beside `ANALYZE`, and 45 beside a deployment. Without it none did (one run each, on 18).
+A warm start would spare the first two, and leave the third: each deployment would take the backends of all who are running, for good.
+
+Refusing late was judged on paper: end such a client only when it reads a custom setting that the sweep did not ask for. Dynamic SQL can read any, so that ends a migration tool at its next `DO` block, or else leaves the bug.
+The case stays open. A client whose own DDL comes and goes [is an owner already](bugs/own-code-was-replaced-unseen.md).
 
 ## A default that comes and goes
 

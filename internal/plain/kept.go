@@ -10,6 +10,9 @@ import (
 // Refresh verifies it, but never replaces it.
 func (v *Verdict) Kept() *Verdict { return v.kept }
 
+// Projected returns, for a verdict with Projects, one that rests only on the rows of spatial_ref_sys. It is verified as Kept's is.
+func (v *Verdict) Projected() *Verdict { return v.projected }
+
 // kept leaves out the relations that are only read and written, of whose changes the server tells a backend. With many partitions they are slow to verify.
 func (w *walk) kept() *Verdict {
 	const asTable = read | write | truncateTree | fill | consult | lookUp

@@ -45,10 +45,7 @@ func isKnownExtension(name string) bool { return knownExtension.MatchString(name
 func (w *walk) callC(f *function, t *trigger) {
 	w.loads.add(f.Library, f.OID)
 	if f.Extension == "postgis" && projecting.MatchString(f.Source) {
-		w.Kinds |= KeepsTypes
-		if rows := w.find(catalog.Key{Form: catalog.Projections}); rows != nil && rows.late {
-			w.Kinds |= KeepsRows
-		}
+		w.project()
 	}
 	for _, exception := range libraryExceptions {
 		if exception.symbol.MatchString(f.Source) {
@@ -65,6 +62,20 @@ func (w *walk) callC(f *function, t *trigger) {
 		w.behave(w.where, conduct{kinds: varies | Writes})
 	default:
 		w.behave(w.where, conduct{Unseen, "is a volatile function in C"})
+	}
+}
+
+var projections = catalog.Key{Form: catalog.Projections}
+
+// project takes a look-up of a projection. Its backend can be shared only if the node can tell when that is out of date.
+func (w *walk) project() {
+	w.Kinds |= KeepsTypes
+	if rows := w.find(projections); rows != nil && rows.closed {
+		w.behave(w.where, conduct{Unlistable, "uses spatial_ref_sys, which has row security, another owner than PostGIS, or is closed to some role"})
+	} else if rows != nil && w.under&deferring != 0 {
+		w.Kinds |= Projects | ProjectsLate
+	} else if rows != nil {
+		w.Kinds |= Projects
 	}
 }
 

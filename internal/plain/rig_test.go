@@ -69,7 +69,7 @@ func (r *rig) prove(sql string, params ...[]byte) *Verdict {
 }
 
 var kindNames = strings.Fields(`Settings AnySetting Locks Channels Cursors Statements Temporary Definitions Releases Remote Plans Compiles
-Draws DrawsAny ReadsDraws ReadsStatements KeepsTypes Latent Writes Relaxes Applies Skips SkipsWithin SkipsAfterWrite RunsCode DefinesWithin KeepsPath Keeps Lingers Unlistable Unseen Notifies Attaches KeepsStyle Lowers TimesStatement KnowsPID KeepsRight Unwatches KeepsRows`)
+Draws DrawsAny ReadsDraws ReadsStatements KeepsTypes Latent Writes Relaxes Applies Skips SkipsWithin SkipsAfterWrite RunsCode DefinesWithin KeepsPath Keeps Lingers Unlistable Unseen Notifies Attaches KeepsStyle Lowers TimesStatement KnowsPID KeepsRight Unwatches Projects ProjectsLate EditsProjected`)
 
 // traits lists a verdict as words: its level, its kinds and the items of its lists.
 func traits(v *Verdict) []string {

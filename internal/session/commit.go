@@ -156,6 +156,11 @@ func (s *session) runBarrier(sql string) error {
 // standby that is away, though it may only have read. Until then, its locks still tell.
 func (s *session) beforeCommit() error {
 	l := s.link
+	if l.work.reach.Kinds.Has(lasts) || s.inBlock() { // otherwise vetRead follows
+		if err := s.vetBeforeCommit(); err != nil {
+			return err
+		}
+	}
 	if !l.nothingCommits() || !s.m.barrier.StandbyAway(l.Conn) || !l.risk(false).LocksWouldTell() {
 		return nil
 	}
@@ -169,7 +174,7 @@ func (s *session) beforeCommit() error {
 // needsBeforeCommit reports whether a Query must go in the extended protocol, for beforeCommit to fit in.
 func (s *session) needsBeforeCommit(query *prepared.Statement) bool {
 	text := s.summaryOf(query)
-	return text.Count == 1 && text.Plannable && !text.Params && s.waitsThoughItReads(query)
+	return text.Count == 1 && !text.Params && (text.Plannable && s.waitsThoughItReads(query) || s.writesByBorrowed(query))
 }
 
 // waitsThoughItReads reports whether only beforeCommit can spare a text the wait for a standby.

@@ -30,7 +30,8 @@ func (s *session) useOf(v *plain.Verdict) residue.Use {
 	u := residue.Use{
 		Client: &s.history, Statement: v, May: reach.KindsOf(v), Adjusts: statements.Adjusts(v) || len(v.Schemas) > 0, Adjusted: w.statements.Adjusted || len(w.reach.Schemas) > 0,
 		Profile: residue.Profile{Planning: s.env.Shaping, Parsing: s.env.Parsing}, Settings: s.env.Settings,
-		Now: plain.Now(), Admitted: max(w.admittedAt, s.leasedAt), LastDDL: s.catalog.LastChange(),
+		Edits: (v.Kinds | w.reach.Kinds).Has(plain.EditsProjected),
+		Now:   plain.Now(), Began: s.link.check.Began(), Admitted: max(w.admittedAt, s.leasedAt), LastDDL: s.catalog.LastChange(),
 	}
 	if len(v.Rights) > 0 {
 		u.Roles = s.rolesFor(v)
@@ -67,6 +68,7 @@ func (s *session) suits(ctx context.Context, held *pool.Lease, n need) bool {
 		Use: s.useOf(first), Begun: s.txn.Deferred(), Opens: n.first != nil && s.summaryOf(n.first).Opens,
 		HadTemporary: s.statements.HadTemporary, TempBuffers: b.HadTemporary && s.needsTempBuffers(n.first),
 	}
+	r.CommitsUnasked = first.Kinds.Has(plain.Projects) && s.commitsUnasked(s.summaryOf(n.first), first)
 	if definitions, since, mayReachNew := b.Doubts(&r); len(definitions) > 0 && !s.areUnchanged(definitions, since, mayReachNew) {
 		b.Spoil(residue.Redefined)
 	} else if b.TestsRights(first, true) {
@@ -123,12 +125,17 @@ func (s *session) askAboutCode(text *classify.Summary, v *plain.Verdict) error {
 }
 
 // objection returns the error for a statement that must not meet what the backend has compiled, or nil.
-func (s *session) objection(v *plain.Verdict) *wire.Error {
+func (s *session) objection(text *classify.Summary, v *plain.Verdict) *wire.Error {
 	if !s.link.residue.HasCode() {
 		return nil
 	}
 	u := s.useOf(v)
-	return s.link.residue.Objection(&u).Refusal()
+	u.CommitsUnasked = v.Kinds.Has(plain.Projects) && s.commitsUnasked(text, v)
+	why := s.link.residue.Objection(&u)
+	if why == residue.OldProjection { // so that another try gets another backend
+		s.link.residue.Spoil(why)
+	}
+	return why.Refusal()
 }
 
 // noteCompiled takes the verdict on a statement that is about to run, or has.

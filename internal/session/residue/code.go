@@ -1,7 +1,6 @@
 package residue
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -23,7 +22,7 @@ type Code struct {
 	declared    map[string]users // the names of variables' types
 	made        map[string]bool  // the names of the temporary objects that it has had
 	rights      rights
-	firstRows   plain.Moment // when it first ran a statement with plain.KeepsRows
+	projections projections
 }
 
 // users is the one client for which a backend has done something, or else nobody or several.
@@ -70,6 +69,8 @@ func (c *Code) objectionTo(u *Use) Reason {
 		return OtherSettings
 	case slices.ContainsFunc(v.Declares, func(name string) bool { return c.hides(name, u) }):
 		return HiddenType
+	case c.projections.areBorrowedBy(u) && (u.Edits || u.CommitsUnasked):
+		return OldProjection
 	}
 	return c.rights.objection(u, v.Rights)
 }
@@ -85,8 +86,8 @@ func (c *Code) objection(r *Request) Reason {
 		return CompileSettings
 	case c.styled != nobody && c.profile != r.Profile, c.styled.others(r.Client) && r.Adjusts:
 		return OtherSettings
-	case c.firstRows != 0 && c.firstRows < r.oldestRows():
-		return OldRows
+	case (v.Unread || v.Kinds.Has(plain.EditsProjected)) && c.projections.users.others(r.Client):
+		return OldProjection
 	case (r.Begun || r.Opens || v.Unread || SwitchesRole(&v.State)) && c.rights.objection(&r.Use, c.rights.functions) != None:
 		return Right
 	}
@@ -97,14 +98,6 @@ func (c *Code) objection(r *Request) Reason {
 		}
 	}
 	return c.objectionTo(&r.Use)
-}
-
-// oldestRows returns the moment before which a connection of the client's own would have read no projection.
-func (r *Request) oldestRows() plain.Moment {
-	if r.Statement.Kinds.Has(plain.KeepsRows) {
-		return cmp.Or(r.Client.firstRows, r.Now)
-	}
-	return max(r.Client.firstRows, r.Client.LoggedIn)
 }
 
 // hasCompiledAhead reports whether the backend may have compiled a function of the statement's that its client has yet to call.
@@ -178,6 +171,7 @@ func (b *Backend) NoteCode(u *Use, styled bool) {
 		return
 	}
 	c.note(u)
+	b.noteProjections(u)
 	if kept := v.Kept(); kept != nil && !v.Unread && b.spoiled == None && !slices.Contains(c.definitions, kept) {
 		c.definitions = append(c.definitions, kept)
 	}
@@ -198,9 +192,6 @@ func (c *Code) note(u *Use) {
 	}
 	if v.Kinds.Has(plain.KeepsStyle) {
 		c.profile, c.styled = u.Profile, c.styled.with(u.Client)
-	}
-	if v.Kinds.Has(plain.KeepsRows) {
-		c.firstRows, u.Client.firstRows = cmp.Or(c.firstRows, u.Now), cmp.Or(u.Client.firstRows, u.Now)
 	}
 	for _, name := range v.Declares {
 		put(&c.declared, name, c.declared[name].with(u.Client))

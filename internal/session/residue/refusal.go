@@ -16,6 +16,9 @@ func (why Reason) Refusal() *wire.Error {
 	case HiddenType:
 		text = "pgcarpool cannot give a temporary object's type to a function" + compiled
 		hint = "Create it in the transaction's first statement, or give it another name."
+	case OldProjection:
+		code, text = "40001", "pgcarpool cannot tell that the projections which this backend has read for another client are up to date"
+		hint = "Run the transaction again. A statement that projects and commits, or whose deferred trigger projects, should be its first."
 	case Right:
 		code, text = "42501", "permission denied for a domain's function or the schema of a variable's type, in code"+compiled
 		hint = "Grant the role that right. If the statement does not need it, take the role in the transaction's first statement."

@@ -34,7 +34,6 @@ type Client struct {
 
 	functions map[plain.FunctionName]bool // that it may have run since
 	latestNew plain.Moment                // when it first ran the last of those
-	firstRows plain.Moment                // when it first ran a statement with plain.KeepsRows
 	libraries libraries                   // that its statements may have loaded
 }
 
@@ -50,10 +49,14 @@ type Use struct {
 	Adjusted  bool        // an earlier one of its transaction may have
 	Roles     []string    // under which it may run. They are needed only where TestsRights says so
 
+	Edits          bool // it, or an earlier one of its transaction, may write to spatial_ref_sys
+	CommitsUnasked bool // it may write and commit within one message
+
 	Profile  Profile
 	Settings settings.Set
 
 	Now      plain.Moment
+	Began    plain.Moment // its transaction
 	Admitted plain.Moment // when the session came to the statement
 	LastDDL  plain.Moment // through this node, in the client's database
 }
@@ -83,7 +86,7 @@ const (
 	HiddenType      Reason = "hidden_type"      // a temporary object has the name of a type that it has looked up
 	Right           Reason = "right"            // it has tested, for another role, a right that this one lacks
 	UnknownRight    Reason = "unknown_right"    // the same, for a role of which that is not known
-	OldRows         Reason = "old_rows"         // it has read projections before the client would have, and no version shows whether they still hold
+	OldProjection   Reason = "old_projection"   // it may have read other rows of spatial_ref_sys than the client would
 	Full            Reason = "full"             // it keeps more than can be followed
 )
 
