@@ -61,8 +61,8 @@ after the schema had come missed a table which the client's own would have found
 | Lend no statement then, so that only an `EXECUTE` in the code fails | Built first. An owner would have failed for good |
 | Give the backend a temporary schema ahead of the code, and parse the copies again | Chosen. One query, for a client that is about to own its backend anyway |
 
-For the opposite case, statements that are unused since the schema came are lent first, and `DISCARD PLANS` follows. An owner's backend then keeps the copies,
-since only it knows whether the code has used them. Twelve plays now equal a direct connection on 15 to 18.
+For the opposite case, statements that are unused since the schema came, or since their temporary table went, are lent first, and `DISCARD PLANS` follows. An owner's backend then keeps the copies,
+since only it knows whether the code has used them. Thirteen plays now equal a direct connection on 15 to 18.
 
 ## Which imitations went
 

@@ -18,6 +18,7 @@ PLAYS = {
     "code has made the schema": [PREPARE, "SELECT run(3)", CALL],
     "code has made the schema, and used it": [PREPARE, "SELECT run(4)", CALL],
     "used, and moved": [PREPARE, SCRATCH, "EXECUTE p", MOVE, CALL],
+    "its table was dropped": [PREPARE, "CREATE TEMP TABLE t (v int)", "EXECUTE p", "DISCARD TEMP", CALL],
     "first in a block": [SCRATCH, PREPARE, MOVE, "BEGIN", CALL, "COMMIT"],
     "another table on the new backend": [SCRATCH, MOVE, PREPARE, "CREATE TEMP TABLE other ()", CALL],
     "late in a block": [SCRATCH, PREPARE, MOVE, "BEGIN", "SELECT FROM t", CALL, "COMMIT"],

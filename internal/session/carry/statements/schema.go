@@ -55,14 +55,23 @@ func (c *Carrier) outdate(st *prepared.Statement) {
 	}
 }
 
-// lendUnused lends the statements that the client has not used since it got its temporary schema, and has the server read them anew at their use.
+// hasLostItsPlan reports whether the client has got its temporary schema since a statement's last use, or dropped an object there that it may name.
+func (c *Carrier) hasLostItsPlan(st *prepared.Statement) bool {
+	if now := c.client.Temporaries; st.Beside.HasSchema() && st.Beside != now {
+		gone := now.Lacks(classify.UnqualifiedNames(st.SQL, c.dialect()))
+		return len(st.Beside.Lacks(gone)) < len(gone)
+	}
+	return !st.Beside.HasSchema()
+}
+
+// lendUnused lends those statements, and has the server read them anew at their use.
 func (c *Carrier) lendUnused(lend func(classify.Name, *prepared.Statement) error) error {
 	if err := c.readTemporaries(); err != nil || !c.client.Temporaries.HasSchema() {
 		return err
 	}
 	unused := map[*prepared.Statement]bool{}
 	for name, st := range c.client.Named {
-		if !st.Beside.HasSchema() && c.summary(st).Plannable && !c.isLent(name, st) {
+		if c.summary(st).Plannable && !c.isLent(name, st) && c.hasLostItsPlan(st) {
 			unused[st] = true
 			if err := lend(name, st); err != nil {
 				return err
