@@ -3,6 +3,9 @@ PLATFORMS ?= linux-amd64 linux-arm64
 DIST ?= dist
 GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+NFPM = $(CURDIR)/.cache/nfpm
+# A package's version starts with numbers, and the commits behind a tag must sort after it.
+PACKAGE_VERSION = $(shell echo '$(VERSION)' | sed -E 's/^v//; s/-([0-9]+)-g/+\1.g/; s/-dirty/.dirty/; /^[0-9]+\.[0-9]+\./!s/^/0.0.0+/')
 # An archive has the manual alone, so its links to the journal and the code become text.
 UNLINK_SOURCE = sed -E -z -i 's,\[([^][]*)\]\((\.\./)?((journal|cmd|internal|scripts|test|\.ci)/[^)]*)\),\1 (in the source: `\3`),g'
 
@@ -53,8 +56,8 @@ race-campaign:
 test-drivers:
 	scripts/with-postgres test/drivers/run -parallel $(PARALLEL)
 
-# Needs root, haproxy, nft, ip and promtool.
-test-packaging:
+# Needs root, dpkg, rpm, systemd-analyze, helm, haproxy, nft, ip and promtool. The tests have no network.
+test-packaging: $(NFPM)
 	go mod download
 	scripts/with-postgres go test -tags packaging -count=1 ./test/packaging
 
@@ -66,16 +69,22 @@ lint:
 	go vet -tags drivers,packaging ./...
 	$(GOLANGCI_LINT) run
 
+$(NFPM):
+	GOBIN=$(@D) go install github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
+
 dist: $(PLATFORMS:%=dist-%)
-	cd $(DIST) && sha256sum pgcarpool-$(VERSION)-*.tar.gz > SHA256SUMS
+	cd $(DIST) && sha256sum pgcarpool[-_]* > SHA256SUMS
 
 dist-%: NAME = pgcarpool-$(VERSION)-$*
-dist-%:
+dist-%: ARCH = $(word 2,$(subst -, ,$*))
+dist-%: $(NFPM)
 	rm -rf $(DIST)/$(NAME)
-	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) $(GO_BUILD) -o $(DIST)/$(NAME)/ ./cmd/...
+	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(ARCH) $(GO_BUILD) -o $(DIST)/$(NAME)/ ./cmd/...
 	cp -R README.md LICENSE CHANGELOG.md docs packaging $(DIST)/$(NAME)/
 	$(UNLINK_SOURCE) $(DIST)/$(NAME)/*.md $(DIST)/$(NAME)/docs/*.md
 	tar -C $(DIST) --owner=0 --group=0 -czf $(DIST)/$(NAME).tar.gz $(NAME)
+	cd $(DIST)/$(NAME) && for format in $(if $(filter linux-%,$*),deb rpm); do \
+		ARCH=$(ARCH) VERSION=$(PACKAGE_VERSION) $(NFPM) package -f packaging/linux/nfpm.yaml -p $$format -t .. || exit; done
 	rm -rf $(DIST)/$(NAME)
 
 clean:

@@ -15,7 +15,7 @@ import psycopg2
 
 from rig import CONTROL, expect, main
 
-CAP = 1024  # megabytes, as in packaging/kubernetes.yaml
+CAP = 1024  # megabytes, as in packaging/helm/values.yaml
 CLIENTS, SIZE, OID = 4, 150_000_000, 4242
 
 
