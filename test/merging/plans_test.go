@@ -81,19 +81,54 @@ func TestFlushKeepsNoPlanOfABranchPastAChange(t *testing.T) {
 		harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 			named := newRoleNames()
 			s := bareStage(t, pg.NewDatabase(t, named(fmt.Sprintf(schema, c.branch))), fewBackends...)
-			add := func(taken string) rowMaker {
-				return func(int) harness.Step { return harness.Extended("SELECT add($1)", taken) }
-			}
-			role := named("{app}")
-			direct, first, other := s.dial(s.direct, role), s.crowd(s.proxied().As(role, ""), 1), s.crowd(s.proxied().As(role, ""), 1)
-			first.clients[0].Rewrite = normalise
-			direct.Do(add("f")(0))
-			first.warm(add("f"))
-			other.warm(add("t"))
-			s.direct.Exec(t, named(c.change))
-			harness.Compare(t, direct, first.clients[0], add("t")(0))
+			s.compareAtANewBranch(named("{app}"), named(c.change))
 		})
 	})
+}
+
+// A plan holds the rights of each role that acts in it, and servers before August 2026 drop none when a role changes.
+func TestFlushKeepsNoPlanPastAChangeOfItsRoles(t *testing.T) {
+	const schema = `CREATE ROLE {staff}; CREATE ROLE {staff}_lead IN ROLE {staff}; CREATE ROLE {app}_definer IN ROLE {staff}_lead; CREATE ROLE {app} LOGIN;
+		CREATE SCHEMA hr; GRANT USAGE ON SCHEMA hr TO {staff}; CREATE TABLE hr.pay (k int PRIMARY KEY, v int); CREATE TABLE secret (LIKE hr.pay INCLUDING ALL);
+		INSERT INTO secret VALUES (1, 9); ALTER TABLE secret ENABLE ROW LEVEL SECURITY; CREATE TABLE t (v int); GRANT ALL ON t, secret, hr.pay TO PUBLIC;
+		CREATE TYPE state AS ENUM ('active'); CREATE FUNCTION weigh(s state[]) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+		CREATE FUNCTION add(taken bool) RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN IF taken THEN %s; END IF; INSERT INTO t VALUES (n); RETURN n; END$$; %s`
+	const secret, definer = "SELECT v INTO n FROM secret WHERE k = 1", "ALTER FUNCTION add SECURITY DEFINER; ALTER FUNCTION add OWNER TO {app}_definer;"
+	const inDatabase = "DO $$BEGIN EXECUTE format('ALTER DATABASE %I OWNER TO ROLE', current_database()); END$$"
+	type change struct{ branch, before, change string }
+	eachNamed(t, map[string]change{
+		"BYPASSRLS":           {secret, "ALTER ROLE {app} BYPASSRLS", "ALTER ROLE {app} NOBYPASSRLS"},
+		"the table's owner":   {secret, "ALTER TABLE secret OWNER TO {staff}; GRANT {staff}_lead TO {app}", "REVOKE {staff} FROM {staff}_lead"},
+		"a definer's schema":  {"SELECT v INTO n FROM hr.pay WHERE k = 1", definer, "REVOKE {staff} FROM {staff}_lead"},
+		"a definer's policy":  {secret, definer + "CREATE POLICY p ON secret TO {staff} USING (true)", "REVOKE {staff} FROM {staff}_lead"},
+		"a superuser definer": {secret, definer + "ALTER ROLE {app}_definer SUPERUSER", "ALTER ROLE {app}_definer NOSUPERUSER"},
+		"the database's owner": {
+			secret, definer + "CREATE POLICY p ON secret TO pg_database_owner USING (true);" + strings.Replace(inDatabase, "ROLE", "{staff}", 1),
+			strings.Replace(inDatabase, "ROLE", "CURRENT_USER", 1),
+		},
+		"an argument's label": {"n := weigh('{active}')", "", "ALTER TYPE state RENAME VALUE 'active' TO 'old'"},
+	}, func(t *testing.T, c change) {
+		t.Parallel()
+		harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+			named := newRoleNames()
+			s := bareStage(t, pg.NewDatabase(t, named(fmt.Sprintf(schema, c.branch, c.before))), fewBackends...)
+			s.compareAtANewBranch(named("{app}"), named(c.change))
+		})
+	})
+}
+
+// compareAtANewBranch has a client take a branch of the function add behind a change, which until then only another has taken.
+func (s *stage) compareAtANewBranch(role, change string) {
+	add := func(taken string) rowMaker {
+		return func(int) harness.Step { return harness.Extended("SELECT add($1)", taken) }
+	}
+	direct, first, other := s.dial(s.direct, role), s.crowd(s.proxied().As(role, ""), 1), s.crowd(s.proxied().As(role, ""), 1)
+	first.clients[0].Rewrite = normalise
+	direct.Do(add("f")(0))
+	first.warm(add("f"))
+	other.warm(add("t"))
+	s.direct.Exec(s.t, change)
+	harness.Compare(s.t, direct, first.clients[0], add("t")(0))
 }
 
 // Alone, a search by the whole key locks one partition. With all of thousands, the server's lock table would fill.

@@ -73,6 +73,7 @@ type Names struct {
 	Sources map[sqltext.Name]*Source `json:"-"` // the Ask's
 	Reached map[uint32]*Table        `json:"-"` // the tables that are looked up, or that the functions write
 	Drawn   map[uint32]Sequence      // among them, those that the functions draw from
+	Lasting bool                     `json:"-"` // the condition covers all that the functions' plans hold
 	Counts  bool                     // CountsSQL holds, and the role may ask
 }
 
