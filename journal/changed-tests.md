@@ -519,3 +519,6 @@ Each row was read by a model that did not write the change.
 | Change | Verdict |
 |---|---|
 | `TestPagingByTimeMissesNoRow/many` allows 1.5 times the misses of direct clients at its rate, if that is over one in 500 | The sum is right, and the limit is as before up to 26,700 rows/s. **Above that it is weaker,** in step with the rate, but so is what a direct client gets. Stricter in that each time must lie between send and reply. Times that a commit shares still fail it at any rate. The rate of the run that failed was not kept, so it is not shown that this run would pass now. Read, not run |
+| `wrong-unproved-code-lets-a-killed-nodes-write-commit-in-a-pause` is fixed, and lets `PAUSE` fail if it names the orphan | As strict about rows, and has a second round. **Weaker in that `PAUSE` may now fail,** in the control too, where nothing should stop it. Read, not run |
+| Four Go tests, two cases and the fault campaign's primary have `track_commit_timestamp`; test standbys have a slot | Their demands are the same, but **on a server that is not the default.** With the default a crash now ends idle clients, which one new test demands. No campaign under load runs with the default. Read, not run |
+| The synchronous footing of the failover tests has a third host | Stricter |
