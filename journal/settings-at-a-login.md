@@ -29,8 +29,9 @@ The case had the reload last. Reading the code showed the other order: the value
 
 The check stands behind each lease and ahead of a pinned client's request, so it covers flushes too, and 57P01 comes before anything runs.
 
-**Open:** `wrong-unrelated-reload-ends-a-client-from-before-a-databases-default`, found by a model that did not write the change. A default that holds for the node's own login
-hides the value from its newer backends too, and then any reload ends the client. `pg_file_settings` is no way out: it needs a grant, and shows the files, not what was loaded.
+A model that did not write the change found that a default which holds for the node's own login hides the value from its newer backends too, so that any reload ended the client.
+For a database's default the node now reads it in another database, by one login for each setting and reload.
+**Open** for a default of that role or of all: `wrong-unrelated-reload-ends-a-client-from-before-a-default-for-all`, a clear error. The server drops a file's value that a default outranks. `pg_file_settings` is no way out: it needs a grant, and shows the files, not what was loaded.
 
 ## Projections that the node cannot read
 

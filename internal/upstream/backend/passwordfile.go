@@ -65,7 +65,7 @@ func (d *Dialer) reportingRefusals(h host, dial func(Login) (*Conn, error)) func
 	return func(login Login) (*Conn, error) {
 		c, err := dial(login)
 		refusal, refused := errors.AsType[*Refusal](err)
-		if note := d.ownRefused.Load(); note != nil && refused && refusal.Bars() && h.address == d.Primary() {
+		if note := d.ownRefused.Load(); note != nil && refused && refusal.Bars() && h.address == d.Primary() && login.Database == d.Own().Database {
 			(*note)(login.Secret)
 		}
 		return c, err

@@ -21,13 +21,17 @@ func (d *Dialer) MustLeave(c *Conn) bool { return d.away.Load() || c.inRefuge }
 
 // Home returns the database in which the node's own logins are now.
 func (d *Dialer) Home() string {
-	own := d.Own().Database
 	if !d.away.Load() {
-		return own
+		return d.Own().Database
 	} else if refuge := d.refuge.Load(); refuge != nil {
 		return *refuge
 	}
-	return refuges[slices.IndexFunc(refuges, func(name string) bool { return name != own })]
+	return d.OtherDatabase()
+}
+
+// OtherDatabase returns one that most servers have, and that is not the URL's.
+func (d *Dialer) OtherDatabase() string {
+	return refuges[slices.IndexFunc(refuges, func(name string) bool { return name != d.Own().Database })]
 }
 
 // LeaveDatabase is SetAway for a database that is going.

@@ -28,15 +28,20 @@ type configured struct {
 	known bool
 }
 
-// NewConfiguration takes a function that runs an exchange as the proxy's own user.
-func NewConfiguration(reloads *Reloads, withOwn func(func(context.Context, *backend.Conn) error) error) *Configuration {
+// Runner runs an exchange on some backend.
+type Runner func(exchange func(context.Context, *backend.Conn) error) error
+
+// NewConfiguration takes the places in which to look, until one has no default that hides the value.
+func NewConfiguration(reloads *Reloads, places ...Runner) *Configuration {
 	c := &Configuration{reloads: reloads}
 	c.cache.MaxAge, c.cache.Capacity = 24*time.Hour, maxProfiles
 	c.cache.Load = func(key configuredKey) (read configured, err error) {
-		err = withOwn(func(ctx context.Context, own *backend.Conn) (err error) {
-			read.value, read.known, err = own.Configured(ctx, key.name)
-			return err
-		})
+		for i := 0; i < len(places) && !read.known && err == nil; i++ {
+			err = places[i](func(ctx context.Context, own *backend.Conn) (err error) {
+				read.value, read.known, err = own.Configured(ctx, key.name)
+				return err
+			})
+		}
 		return read, err
 	}
 	return c

@@ -62,6 +62,17 @@ func (p *Pool) WithOwn(ctx context.Context, exchange func(context.Context, *back
 	return p.lookUp(ctx, func() (*Lease, error) { return p.acquireOwn(ctx, Request{}) }, exchange)
 }
 
+// withOwnElsewhere is WithOwn on a new backend in another database, which is closed at once.
+func (p *Pool) withOwnElsewhere(exchange func(context.Context, *backend.Conn) error) error {
+	own := p.Own()
+	own.Database = p.upstream.OtherDatabase()
+	acquire := func() (*Lease, error) { return p.try(p.ctx, own, ledger.Request{Kind: backend.Own}) }
+	return p.lookUp(p.ctx, acquire, func(ctx context.Context, conn *backend.Conn) error {
+		defer conn.Quit()
+		return exchange(ctx, conn)
+	})
+}
+
 type queryMethod func(*backend.Conn, context.Context, string, ...string) ([][]string, error)
 
 func (p *Pool) queryOwn(ctx context.Context, query queryMethod, sql string, args ...string) (rows [][]string, err error) {

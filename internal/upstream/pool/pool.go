@@ -92,7 +92,7 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.queryStamp, &p.reloads, log
 	p.passing.Snapshots.With = p.withSnapshotter
 	p.profiles = logins.NewProfiles(config.LoginCache, &p.reloads, p.lookUpAs)
-	p.Configuration = logins.NewConfiguration(&p.reloads, func(exchange func(context.Context, *backend.Conn) error) error { return p.WithOwn(p.ctx, exchange) })
+	p.Configuration = logins.NewConfiguration(&p.reloads, func(exchange func(context.Context, *backend.Conn) error) error { return p.WithOwn(p.ctx, exchange) }, p.withOwnElsewhere)
 	p.dateStyles = logins.NewDateStyles(&p.reloads, p.readDateStyle)
 	p.configure(config)
 	p.register(reg)

@@ -1,8 +1,8 @@
-"""A client connects, and ALTER DATABASE adds a default. Once the backends from before have gone, a reload of another setting ends the client with 57P01.
+"""A client connects, and ALTER ROLE ALL adds a default. Once the backends from before have gone, a reload of another setting ends the client with 57P01.
 
 The default hides the server's value from the node's own backends too, so the node cannot tell that it is the same. Directly the client goes on.
 
-Who meets it: clients that outlive their backends, after a default for the database or the role in `upstream`.
+Who meets it: clients that outlive their backends, after a default for all roles, or for the one in `upstream`.
 Control: the default is for the client's role alone.
 """
 
@@ -16,7 +16,7 @@ def case(site):
     server.sql("CREATE ROLE app LOGIN")
     node = site.proxy(server)
     direct, proxied = server.wire(user="app", application_name="direct"), node.wire(user="app")
-    server.sql(f"ALTER {'ROLE app' if CONTROL else 'DATABASE postgres'} SET work_mem = '9MB'", f"SELECT pg_terminate_backend(pid, 10000) {OTHERS}")
+    server.sql(f"ALTER {'ROLE app' if CONTROL else 'ROLE ALL'} SET work_mem = '9MB'", f"SELECT pg_terminate_backend(pid, 10000) {OTHERS}")
     assert until(lambda: proxied.query("SHOW work_mem").ok)
     server.sql("ALTER SYSTEM SET TimeZone = 'Asia/Tokyo'", "SELECT pg_reload_conf()")
     assert until(lambda: direct.must("SHOW TimeZone") == [("Asia/Tokyo",)])
