@@ -77,7 +77,7 @@ The case is right with it on 15 and 18. But of 60 clients on 24 backends, 44 got
 A warm start would spare the first two, and leave the third: each deployment would take the backends of all who are running, for good.
 
 Refusing late was judged on paper: end such a client only when it reads a custom setting that the sweep did not ask for. Dynamic SQL can read any, so that ends a migration tool at its next `DO` block, or else leaves the bug.
-The case stays open. A client whose own DDL comes and goes [is an owner already](bugs/own-code-was-replaced-unseen.md).
+The case stays open: the only refusal that is right amounts to not sharing backends. A client whose own DDL comes and goes [is an owner already](bugs/own-code-was-replaced-unseen.md).
 
 ## A default that comes and goes
 
