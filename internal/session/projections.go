@@ -13,7 +13,7 @@ import (
 // A statement may meet projections that its backend has read for another client. Those are vetted once it has run, and before it commits.
 
 // lasts is what a commit makes final.
-const lasts = reach.Stores | plain.Notifies
+const lasts = reach.Stores | reach.Lasting | plain.Notifies
 
 // commitsUnasked reports whether a text may write and commit, and leave no place for that.
 func (s *session) commitsUnasked(text *classify.Summary, v *plain.Verdict) bool {

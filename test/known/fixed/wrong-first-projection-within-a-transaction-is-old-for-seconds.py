@@ -72,6 +72,14 @@ def case(site):
         if CONTROL:
             return None
 
+    for keeps, shows in (f"DECLARE c CURSOR WITH HOLD FOR {PROJECT}", "FETCH c"), (f"SELECT set_config('a.b', ({PROJECT}), false)", "SHOW a.b"):
+        for _ in "the node learns the statement", "the play":
+            client = begin(";")
+            server.sql(CORRECT)
+            client.query(keeps)
+            expect(client.query(shows).rows in ([], [("",)], server.sql(PROJECT)), f"{keeps} has kept the old projection")
+            client.close()
+
     client = begin("BEGIN; SELECT 2")
     server.sql(CORRECT)
     judge("later read", client, client.query(PROJECT))
