@@ -48,6 +48,13 @@ def case(site):
         client.must(first)
         return client
 
+    def correct_under(client, request):
+        corrector.must("BEGIN; LOCK place")
+        client.send(*request)
+        assert until(lambda: server.sql("SELECT FROM pg_locks WHERE NOT granted"))
+        corrector.must(f"{CORRECT}; COMMIT")
+        return client.read()
+
     def judge(name, client, reply):
         client.must("COMMIT")
         right, stored = server.sql(PROJECT), server.sql("TABLE stored")
@@ -64,21 +71,15 @@ def case(site):
         expect((reply := client.send(*request).read()).ok, f"{name}, with no correction: {reply}")
         client.must("COMMIT")
         client = begin(first)
-        corrector.must("BEGIN; LOCK place")
-        client.send(*request)
-        assert until(lambda: server.sql("SELECT FROM pg_locks WHERE NOT granted"))
-        corrector.must(f"{CORRECT}; COMMIT")
-        judge(name, client, client.read())
+        judge(name, client, correct_under(client, request))
         if CONTROL:
             return None
 
     for keeps, shows in (f"DECLARE c CURSOR WITH HOLD FOR {PROJECT}", "FETCH c"), (f"SELECT set_config('a.b', ({PROJECT}), false)", "SHOW a.b"):
-        for _ in "the node learns the statement", "the play":
-            client = begin(";")
-            server.sql(CORRECT)
-            client.query(keeps)
-            expect(client.query(shows).rows in ([], [("",)], server.sql(PROJECT)), f"{keeps} has kept the old projection")
-            client.close()
+        client = begin(";")
+        correct_under(client, [Query(keeps)])
+        expect(client.query(shows).rows in ([], [("",)], server.sql(PROJECT)), f"{keeps} has kept the old projection")
+        client.close()
 
     client = begin("BEGIN; SELECT 2")
     server.sql(CORRECT)
