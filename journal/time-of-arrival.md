@@ -137,13 +137,39 @@ The same model read each test that the change had altered or dropped.
 | A skip under a coarse guard is the answer | Right, since the row has its own time |
 | Two cases that first make a plan | As strict about batch mates. Without a plan either order is one that a direct client could get behind a lock |
 
-## What stays open
+## Brief holds, and code that cannot be read
 
-A write that is not refused is late by its hold. A direct connection loses rows in the same way if its link stalls for as long: in the open case it lost 4 of 5,
-and the node 3. Under a stalled standby it loses none, since it has a backend for each client. A proxy that shares backends must hold some there. It could
-refuse every such write that has waited at all, but with more clients than backends all have.
+Two losses were left. Five calls 15 ms apart in a pause of 75 ms started together, and 3 were skipped. So were 3 of 4 calls of a function that executes a text from a table.
+We had kept both because a direct client loses as many behind a stalled link. But under a stalled standby it loses none, and a refusal was possible.
 
-Code that the proof cannot read is not refused, or a pause would fail every call in another language. In that open case a direct client behind a stalled link lost 3 of 4 rows, and the node 3.
+| Option | Result |
+|---|---|
+| Refuse each such write that has waited 10 ms | In a pool that is always full all have, and so has each retry |
+| Let such writes jump the pool's queue | Not built. A transaction's write is not known when it asks for its backend |
+| Refuse after a gap of a fixed length in which no backend came free | Commits that share a slow disk free all backends in steps, so a short gap is constant, and a long one misses the case |
+| Refuse after a pause, or a gap of over twice the longest recent one | Chosen. A wait for a login is no gap, or a lone client's first write would fail. Only a gap that recurs becomes usual |
+| Also compare each hold with that of the statement's last write, within 10 ms | Chosen, since stalls that recur had become usual, and 29 of 100 rows were still lost. We first compared with the last write that was *let start*: one step in a full pool then refused all for 100 ms |
+| Refuse all unreadable code after such a hold | Each pause would fail every call in another language |
+| Refuse it if the database has a unique key with a time and no ID, or its text has an update that compares and a clock | Chosen. One query after the hold serves all who were held |
+
+Five clients call a function 15 ms apart, under a key of 10 ms, through 16 backends. Rows that were skipped, with refusals in brackets. Single runs on four busy cores:
+
+| Beside them | Calls | Direct | Before | Now |
+|---|---|---|---|---|
+| 40 writers, and the standby stalls for 75 ms | 50 | 0 | 28 | 0 (41) |
+| 80 clients that sleep 5 ms, so the pool is always full | 200 | 0 | 0 | 0 |
+| 80 clients that keep the server's cores busy | 200 | 3 | 2 | 2 (7) |
+
+The price falls on statements that could lose a write. pgbench called that function for 100,000 devices, on cores that other work kept stalling. In two runs each, 20 clients got 40001 for 0.1 to 0.2% of their calls,
+and none before. 150 clients got it for 14 and 20%, and for 6 and 10% before. With 900 the noise hid any difference.
+
+`max-hold` scales all of these limits, so that a test on a busy machine gets no refusal by chance. A pause refuses whatever it is set to.
+
+### What no refusal of ours reaches
+
+- A wait of up to 10 ms, or one in a queue that moves evenly. The table's last row is the equal fault: a busy server shifts direct clients' times as much, and they lose as many.
+- A guard in a text that unreadable code takes from a table. Nothing in the catalog shows it. Its client owns a backend from its first call, so a full pool or a stalled standby holds only that call.
+  After that only a pause does, whose equal is a held link: there a direct client left 12 of 20 devices stale.
 
 ## Found by CI and by timing
 

@@ -21,6 +21,8 @@ type server interface {
 	// nodes returns how many use the database, with this one.
 	nodes() int
 	paused() bool
+	// resumedWithin reports whether a pause has ended in so long.
+	resumedWithin(time.Duration) bool
 	down() bool
 	// endStuckFlushes does so as the node's own user, and returns how many there were.
 	endStuckFlushes(database string) int
@@ -131,3 +133,5 @@ func isFatal(err error) bool {
 }
 
 func isLockTimeout(err error) bool { return wire.HasCode(err, wire.CodeLockTimeout) }
+
+func (p pooled) resumedWithin(span time.Duration) bool { return p.pool.ResumedWithin(span) }

@@ -132,12 +132,13 @@ type model struct {
 	flushing, waiting chan struct{} // have an element for each lease
 }
 
-func (m *model) limit() int                 { return cap(m.flushing) }
-func (*model) down() bool                   { return false }
-func (m *model) paused() bool               { return false }
-func (m *model) endStuckFlushes(string) int { return 0 }
-func (m *model) nodes() int                 { return m.engines }
-func (m *model) noteStrain()                {}
+func (m *model) limit() int                       { return cap(m.flushing) }
+func (*model) down() bool                         { return false }
+func (m *model) resumedWithin(time.Duration) bool { return false }
+func (m *model) paused() bool                     { return false }
+func (m *model) endStuckFlushes(string) int       { return 0 }
+func (m *model) nodes() int                       { return m.engines }
+func (m *model) noteStrain()                      {}
 
 func (m *model) noteDelay(time.Duration) {}
 

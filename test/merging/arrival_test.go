@@ -206,6 +206,9 @@ func TestRowsKeepTheirTimesAcrossAMigration(t *testing.T) {
 
 const codeLate = "40001"
 
+// usersMaxHold is for the tests of that refusal.
+const usersMaxHold = "--max-hold=1s"
+
 // Each request is held for over a second. It must be refused, and change nothing, only if a late time could lose a write in silence.
 func TestLateWriteIsRefusedWhereItsTimeDecides(t *testing.T) {
 	const schema = stateSchema + `; CREATE TABLE r (k int, v int, at timestamp(0) DEFAULT now(), UNIQUE (k, at));
@@ -273,7 +276,7 @@ func TestLateWriteIsRefusedWhereItsTimeDecides(t *testing.T) {
 		}
 		answered.Wait()
 		s.expectNone("refused writes have taken effect", "(SELECT v FROM t UNION ALL SELECT v FROM r) x WHERE v < 0")
-	})
+	}, usersMaxHold)
 }
 
 // The node answers a BEGIN itself. If it then holds that back, the transaction's time is late however soon its write gets a backend.
@@ -297,7 +300,7 @@ func TestWriteIsRefusedOnlyIfItsBeginWasHeld(t *testing.T) {
 			expect(t, client, code)
 			client.MustQuery(t, "ROLLBACK")
 		}
-	})
+	}, usersMaxHold)
 }
 
 func TestRowsWithAnIDInTheirKeyAreNotHeldApart(t *testing.T) {
@@ -383,7 +386,7 @@ func TestTriggersAndSpellingsHideNoRoundedKey(t *testing.T) {
 				t.Errorf("%s: %d of %d rows were stored", name, stored, rows)
 			}
 		}
-	}, harness.OutwaitLocks...)
+	}, append([]string{usersMaxHold}, harness.OutwaitLocks...)...)
 }
 
 // Each trigger also stamps its row with the running clock, which cannot make two keys meet.

@@ -20,6 +20,7 @@ type Database struct {
 	changed   atomic.Int64  // the plain.Moment of the last DDL through this node
 	read      atomic.Int64  // and of the last look-up
 	surprised atomic.Int64  // and of the last NoteSurprise
+	timedKeys timedKeys
 
 	mu                    sync.Mutex
 	quietFrom, quietUntil plain.Moment // a span in which no relation has changed

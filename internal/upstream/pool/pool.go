@@ -41,7 +41,8 @@ type Pool struct {
 	profiles   *logins.Profiles
 	dateStyles *logins.DateStyles
 	loginCache time.Duration
-	stillSince atomic.Uint64 // see Tell
+	stillSince atomic.Uint64             // see Tell
+	resumed    atomic.Pointer[time.Time] // when the last pause ended
 	orphans    atomic.Pointer[gate.Orphans]
 
 	spareRequests sync.Pool // saves a busy node two allocations for each transaction

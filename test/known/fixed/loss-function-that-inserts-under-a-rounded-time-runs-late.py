@@ -31,7 +31,7 @@ def case(site):
         f"CREATE TABLE reading (device int, at timestamp{'' if CONTROL else '(0)'} DEFAULT now(), PRIMARY KEY (device, at))",
         "CREATE FUNCTION report(int) RETURNS void LANGUAGE sql AS 'INSERT INTO reading VALUES ($1) ON CONFLICT DO NOTHING'",
     )
-    same(stored(server, server), stored(server, site.proxy(server, "--max-backends", "4")), "readings that are stored or refused")
+    same(stored(server, server), stored(server, site.proxy(server, "--max-hold", "1s", "--max-backends", "4")), "readings that are stored or refused")
 
 
 main(case)

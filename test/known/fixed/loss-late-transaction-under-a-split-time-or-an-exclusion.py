@@ -17,7 +17,7 @@ FORMS = {
 def case(site):
     server = site.postgres(fsync="off")
     server.sql(*(f"CREATE TABLE {name} (k int, at timestamp DEFAULT now(){form}" for name, form in FORMS.items()))
-    node = site.proxy(server)
+    node = site.proxy(server, "--max-hold", "1s")
     rounds = [{name: node.wire() for name in FORMS} for _ in range(3)]
     if not CONTROL:
         node.console("PAUSE")

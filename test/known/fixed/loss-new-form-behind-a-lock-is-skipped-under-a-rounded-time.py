@@ -13,7 +13,7 @@ from rig import CONTROL, Query, main, same, until
 def case(site):
     server = site.postgres(fsync="off")
     server.sql(f"CREATE TABLE reading (device int, at timestamp{'' if CONTROL else '(0)'} DEFAULT now(), PRIMARY KEY (device, at))")
-    node, migration = site.proxy(server), server.wire()
+    node, migration = site.proxy(server, "--max-hold", "1s"), server.wire()
     clients = [node.wire() for _ in range(3)]
     migration.must("BEGIN; LOCK reading")
     node.console("PAUSE")

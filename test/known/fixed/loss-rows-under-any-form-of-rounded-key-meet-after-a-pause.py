@@ -42,7 +42,7 @@ def case(site):
         "CREATE FUNCTION label() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.label := NEW.k || to_char(clock_timestamp(), ' SSSS'); RETURN NEW; END$$",
         *(f"CREATE TABLE @ {form}".replace("@", name) for name, form in FORMS.items()),
     )
-    node = site.proxy(server)
+    node = site.proxy(server, "--max-hold", "1s")
     rounds = [{name: node.wire() for name in FORMS} for _ in range(3)]
     if not CONTROL:
         node.console("PAUSE")

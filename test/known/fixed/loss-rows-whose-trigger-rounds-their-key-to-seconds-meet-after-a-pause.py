@@ -53,7 +53,7 @@ def readings(server, endpoint):
 def case(site):
     server = site.postgres(fsync="off")
     server.sql(*SCHEMA)
-    same(readings(server, server), readings(server, site.proxy(server)), "four readings that were sent 1.3 s apart, and the rows stored")
+    same(readings(server, server), readings(server, site.proxy(server, "--max-hold", "1s")), "four readings that were sent 1.3 s apart, and the rows stored")
 
 
 main(case)

@@ -21,7 +21,7 @@ def case(site):
         f"CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN {BODY} RETURN NEW; END$$",
         *(f"CREATE TABLE {t} ({COLUMNS}); CREATE TRIGGER fill BEFORE INSERT ON {t} FOR EACH ROW EXECUTE FUNCTION fill()" for t in ("direct", "proxied")),
     )
-    node = site.proxy(server)
+    node = site.proxy(server, "--max-hold", "1s")
     clients, direct = [node.wire() for _ in range(3)], []
     node.console("PAUSE")
     for n, client in enumerate(clients):
