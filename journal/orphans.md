@@ -24,10 +24,16 @@ None of these was built anew.
 An orphan never waits for its client, since it would read the end of its socket and leave. So a session that was at work at the node's first look stays a suspect until it is seen to rest.
 `PAUSE` waits for suspects, and after `pause-timeout` fails with 55000 and their process IDs. It ends none, since they may be strangers.
 
-A role with `pg_read_all_stats` reads the state. Any other role still sees snapshots and locks: a session rests if three looks in a row find it with no snapshot, waiting for no lock, and in the same transaction or none.
+A role with `pg_read_all_stats` reads the state. Any other role still sees transactions in `pg_locks`: a session rests if three looks in a row find it in none.
 That is sampling. A procedure that commits in a tight loop would have to be caught between two transactions three times in a row.
 
-A process that had left after an upgrade was missed only by the next `PAUSE`, which would then have suspected every long statement. Processes now call the roll twice a second while they know of another.
+My first version also took a transaction with no snapshot and no wait for a lock to be idle, so that a stranger's open transaction would pass. A model that read it broke it within minutes:
+`CHECKPOINT` waits with neither, and the insert behind it committed in the pause. That is now the case's third round.
+
+That covers commits which wait for a standby or the disk too. Their own test, and the trial commit that cleared them, are deleted.
+
+An upgrade kills nothing, and should not pay for this. The new process suspects nobody, since the old one takes part in each pause. An old one that leaves with no work and no suspects says farewell.
+Any other end makes the rest suspect anew. They call the roll twice a second, so that statements which begin later are not among the suspects. 66b5a6c3 says no farewell.
 
 ## The price
 
@@ -36,10 +42,11 @@ A process that had left after an upgrade was missed only by the next `PAUSE`, wh
 | The direct client | Superuser as the proxy's role | An ordinary role |
 |---|---|---|
 | None | 1.6 s | 1.6 s |
-| An idle transaction with a snapshot | 1.7 s | 55000 |
+| An idle transaction | 1.7 s | 55000 |
 | 32 of pgbench without a pause, on two branches | 2.2 s | 55000 |
 | One long statement | 55000 | 55000 |
 
 I had expected pgbench to pass under an ordinary role. But its clients nearly always wait for a row's lock, in ever new transactions, which is just what an orphaned procedure looks like.
 Clearing a session when its transaction changes would let pgbench pass, and the procedure too. So it fails closed, and the hint names the right that helps.
+So under an ordinary role, a stranger's transaction that is older than the node fails `PAUSE` again, as it once did by a bug. It now does so with a clear error, and not after an upgrade.
 A statement that began after the node's start costs nothing, and `orphan-wait=0` says that there was no predecessor.

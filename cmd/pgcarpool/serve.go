@@ -6,7 +6,9 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"syscall"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/front/memory"
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
@@ -65,6 +67,14 @@ func obey(signals <-chan os.Signal, p *upgrade.Process) {
 	}
 }
 
+// sayFarewell spares the other processes from suspecting orphans of this one, if it has none.
+func sayFarewell(n *node) {
+	if !slices.ContainsFunc(n.upstreams, func(u *upstream) bool { return !u.pool.LeavesNoOrphans() }) {
+		farewell := upgrade.Question{Topic: upgrade.FarewellTopic, Others: true, Within: time.Second}
+		_, _ = upgrade.Ask[any](context.Background(), n.process, farewell, os.Getpid()) // one that has not heard only suspects
+	}
+}
+
 // drain lets this process's clients finish, unless a second signal comes first. It fails only if the whole node is stopping.
 func drain(n *node) error {
 	ctx, cut := context.WithCancelCause(context.Background())
@@ -81,6 +91,7 @@ func drain(n *node) error {
 			n.log.Error("the drain was cut short", "error", err)
 		}
 		n.sideBySide(func(_ int, u *upstream) { u.pool.Abandon() })
+		sayFarewell(n)
 		n.admin.Finish()
 		n.log.Info("an older process has no clients left", "pid", os.Getpid(), "version", release())
 		return nil

@@ -60,6 +60,7 @@ func Join(addresses []string, bind func() ([]net.Listener, error), log *slog.Log
 	p = &Process{topics: http.NewServeMux(), divide: make(chan struct{}, 1), over: make(chan struct{}), cut: make(chan struct{})}
 	p.left, p.leave = context.WithCancel(context.Background())
 	p.handleKeeper()
+	Handle(p, FarewellTopic, p.hearFarewell)
 	Handle(p, RollTopic, func(context.Context, any) (any, error) { return nil, nil })
 	var answers, asks *os.File
 	switch list := strings.Join(addresses, ", "); os.Getenv(addressesVariable) {

@@ -3,32 +3,30 @@ package gate
 import "testing"
 
 func TestOrphansAreSuspectedUntilSeenToWaitForAClient(t *testing.T) {
-	in := func(transaction string) sighting { return sighting{pid: "7", transaction: transaction} }
 	var (
-		running    = sighting{pid: "7", transaction: "a", runs: true}
-		committing = sighting{pid: "7", transaction: "a", commits: true}
-		resting    = sighting{pid: "7", transaction: "a", rests: true, runs: true} // it has a snapshot
-		idle       = sighting{pid: "7", idle: true, rests: true}
-		newcomer   = sighting{pid: "8", transaction: "b", runs: true}
+		working  = sighting{pid: "7", works: true}
+		outside  = sighting{pid: "7"}                           // of a hidden role, and in no transaction
+		resting  = sighting{pid: "7", rests: true, works: true} // in a transaction
+		idle     = sighting{pid: "7", idle: true, rests: true}
+		newcomer = sighting{pid: "8", works: true}
 	)
 	for name, c := range map[string]struct {
-		looks          []sighting
-		running, stuck bool
+		looks []sighting
+		left  bool
 	}{
-		"a long statement":                {looks: []sighting{running, running, running, running}, running: true},
-		"a procedure between two commits": {looks: []sighting{running, in(""), in("b"), in("c"), in("d")}, running: true},
-		"a statement that now commits":    {looks: []sighting{running, committing, committing, committing}, stuck: true},
-		"an idle transaction":             {looks: []sighting{resting}},
-		"one of a hidden role":            {looks: []sighting{in("a"), in("a"), in("a")}},
-		"a client that has rested once":   {looks: []sighting{running, idle, running}},
-		"a statement that began later":    {looks: []sighting{running, newcomer}},
+		"a long statement":                {[]sighting{working, working, working, working}, true},
+		"a procedure between two commits": {[]sighting{working, outside, outside, working, outside}, true},
+		"an idle transaction":             {[]sighting{resting}, false},
+		"a hidden role's idle session":    {[]sighting{outside, outside, outside}, false},
+		"a client that has rested once":   {[]sighting{working, idle, working}, false},
+		"a statement that began later":    {[]sighting{working, newcomer}, false},
 	} {
 		o := SuspectOrphans(OrphanLife)
 		for _, seen := range c.looks {
 			o.narrow([]sighting{seen}, false)
 		}
-		if o.Running() != c.running || o.Stuck() != c.stuck || o.MayCommit(true) != (c.running || c.stuck) {
-			t.Errorf("%s: running %v, stuck %v, may commit %v", name, o.Running(), o.Stuck(), o.MayCommit(true))
+		if o.MayCommit(true) != c.left {
+			t.Errorf("%s: may commit is not %v", name, c.left)
 		}
 	}
 }

@@ -14,14 +14,20 @@ func (p *Pool) SuspectOrphans() {
 	p.monitor.Hurry()
 }
 
+// LeaveOrphansToPredecessor is for a process that an upgrade has started. The older one takes part in each pause,
+// and is suspected like a killed one if it ends before LeavesNoOrphans holds.
+func (p *Pool) LeaveOrphansToPredecessor() { p.orphans.Store(gate.SuspectOrphans(0)) }
+
+// LeavesNoOrphans follows Abandon. It reports whether nothing of this process's can still commit, nor of any that has ended before.
+func (p *Pool) LeavesNoOrphans() bool {
+	return locked(p, p.quiesce) && !p.orphans.Load().MayCommit(true)
+}
+
 // watchOrphans is the health check's part.
 func (p *Pool) watchOrphans(conn *backend.Conn) error {
-	p.mu.Lock()
-	_, full := p.ledger.Full()
-	p.unlock()
 	ctx, cancel := context.WithTimeout(p.ctx, p.connectTimeout())
 	defer cancel()
-	return p.orphans.Load().Watch(ctx, conn, !full)
+	return p.orphans.Load().Watch(ctx, conn)
 }
 
 // orphanLookInterval is short enough to catch a busy client between two statements before a pause is overdue.
@@ -29,34 +35,13 @@ const orphanLookInterval = 25 * time.Millisecond
 
 // outlastOrphans is a pause's part.
 func (p *Pool) outlastOrphans(ctx context.Context) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	var tried *gate.Orphans
 	var looked time.Time
 	return p.poll(ctx, func() bool {
 		o := p.orphans.Load()
-		if o.Running() && time.Since(looked) > orphanLookInterval {
+		if o.MayCommit(true) && !o.Young() && time.Since(looked) > orphanLookInterval {
 			looked = time.Now()
 			p.monitor.Glance()
-		} else if o.Stuck() && o != tried {
-			tried = o
-			go p.releaseOrphans(ctx, o)
 		}
 		return !o.MayCommit(!p.gate.Down() && p.monitor.Health() == nil)
 	}, func() error { return p.orphans.Load().Overdue() })
-}
-
-// releaseOrphans finds out whether commits finish, by making one.
-func (p *Pool) releaseOrphans(ctx context.Context, o *gate.Orphans) {
-	defer p.monitor.Hurry()
-	lease, err := p.Acquire(ctx, Request{Class: Barrier, Login: p.Own()})
-	if err != nil {
-		return
-	}
-	defer lease.Release()
-	if err = backend.Barrier(func(sql string) error { _, err := lease.Conn.Script(ctx, sql); return err }); err == nil {
-		o.Release()
-	} else if ctx.Err() != nil {
-		p.stopAbandoned(lease.Conn)
-	}
 }
