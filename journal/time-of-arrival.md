@@ -169,7 +169,7 @@ and none before. 150 clients got it for 14 and 20%, and for 6 and 10% before. Wi
 
 - A wait of up to 10 ms, or one in a queue that moves evenly. The table's last row is the equal fault: a busy server shifts direct clients' times as much, and they lose as many.
 - A guard in a text that unreadable code takes from a table. Nothing in the catalog shows it. Its client owns a backend from its first call, so a full pool or a stalled standby holds only that call.
-  After that only a pause does, whose equal is a held link: there a direct client left 12 of 20 devices stale.
+  After that only a pause does, whose equal is a held link: in three runs of the open case, direct clients behind one left 3, 2 and 3 of 8 devices stale, and the node 6, 4 and 2.
 
 ## Found by CI and by timing
 
