@@ -33,10 +33,24 @@ There the successor's log must end where the primary's did, but for the shutdown
 | Addresses and start times of the two processes | Needs `pg_monitor` |
 | **The replication slot** | Chosen. Every role sees which sender has it, how far its standby has got, and that standby's `primary_slot_name`. Patroni and CloudNativePG use slots by default |
 
-A standby counts if the senders that match `synchronous_standby_names` are exactly as many as a commit needs, and it has the log from when they became so.
+A standby counts if `synchronous_standby_names` names exactly as many as a commit needs, it is one of them, and it has the log from when that became so. Under `*`, another could come and stand in between two checks.
 
-## What no node can see
+## A reload between two checks
 
-If `synchronous_standby_names` is relaxed, a commit is released and the primary dies, all between two health checks, the node still believes in its standby.
-Only a query behind every commit could show that, since a reload releases commits that are already waiting. Patroni promotes no member in that state.
-So that the window stays that short, a standby that has left the primary counts no longer, although commits then wait.
+If the setting is relaxed, a commit is released and the primary dies, all within half a second, the last check still speaks for the standby. My first version left that as a proviso.
+
+| Option | Outcome |
+|---|---|
+| The flush's existing look at `pg_conf_load_time()` | Not enough. It comes before the commit, and a reload releases commits that are already waiting |
+| The successor's last replayed commit time: whoever was answered before it is safe | Exact, and needs no slot. But it ends the last writers at every failover, though the standby has their rows. Not built |
+| The log's position behind each commit | The same, for fewer clients: the position includes others' commits that are still on their way. A hardened role may not read it. Not built |
+| **The setting itself, read behind each commit** | Chosen. It is one more column in a lease's check. A flush sends a `SHOW` behind its Sync, in the same packet, and only while the node relies on a standby |
+
+A flush that loses its backend between the commit and that answer is uncertain, as it would have been some microseconds sooner. Otherwise about one failover in thirty, by estimate, would end all of a node's busy clients.
+A session whose check is lost has had its result, so only that client loses the standby's word.
+
+## What is left
+
+A client that only reads can see a direct client's commit that never waited for the standby, because of a low `synchronous_commit` or a cancel. No backend shows that of another's commit.
+Two more ways have no case: a second standby with the same name that attaches and answers within the last half second, and the microseconds between two processes' SIGHUP.
+Either of the two exact options would close all three, by ending some clients in each synchronous failover that has lost nothing.

@@ -103,6 +103,7 @@ func (s *session) secure(checked bool) error {
 			l.work.commits.Interrupted = true // so that the loss is uncertain
 			return l.Lose(err)
 		}
+		s.m.pool.TellUnchecked(&s.client.Told) // the barrier has come behind the check
 	}
 	l.work.commits.NoteSecured()
 	return nil

@@ -2,6 +2,7 @@ package flush
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -18,10 +19,26 @@ const (
 // run sends what has been queued, which ends in a Sync, and returns how each transaction ended.
 // Giving up would make them uncertain, so it waits for as long as the backend's patience says.
 func (p *program) run() []ending {
+	var asked bool
+	p.out, asked = p.backend.conn.AskStandbyNames(p.out)
 	if sent, err := p.exchange(p.backend.patience.Commit); err != nil {
-		p.abort(p.backend.lose(err), sent)
+		if err = p.backend.lose(err); asked {
+			p.doubtCommits(err)
+		}
+		p.abort(err, sent || asked) // only that question may be unsent
+	} else if err := p.backend.conn.ReadStandbyNames(asked, slices.ContainsFunc(p.ended, ending.committed)); err != nil { // as if the backend had been lost a moment sooner
+		p.doubtCommits(p.backend.lose(err))
 	}
 	return p.ended
+}
+
+// doubtCommits is for commits of which the server has not said that they have waited for its standby.
+func (p *program) doubtCommits(cause error) {
+	for i := range p.ended {
+		if p.ended[i].committed() {
+			p.ended[i].uncertain = cause
+		}
+	}
 }
 
 // Rows that have not been sent cannot be withdrawn from a flight either, so a stalled server may hold them only this long.

@@ -55,6 +55,9 @@ type commitNews struct {
 	level atomic.Pointer[string] // the server's default, made durable; nil while the Own login hides it
 	quiet atomic.Bool
 	mark  atomic.Pointer[Mark]
+
+	relied atomic.Pointer[string] // see RelyOn
+	strays atomic.Uint64
 }
 
 func (n *commitNews) serverLevel() string {

@@ -136,10 +136,16 @@ type Member struct {
 }
 
 // Told is the last moment at which a client may have learnt of a commit. The zero value is never.
-type Told struct{ Moment atomic.Uint64 }
+type Told struct {
+	Moment    atomic.Uint64
+	Unchecked atomic.Uint64 // likewise, of one that may not have waited for the synchronous standby
+}
 
 // Clear says that the replies so far have told of none.
-func (t *Told) Clear() { t.Moment.Store(0) }
+func (t *Told) Clear() {
+	t.Moment.Store(0)
+	t.Unchecked.Store(0)
+}
 
 // Group returns the login's slots and queues.
 func (a *Account) Group() *ledger.Group { return a.group }

@@ -15,6 +15,9 @@ func (p *Pool) Tell(client *Told) {
 	client.Moment.Store(cmp.Or(p.stillSince.Load(), uint64(p.upstream.Now())))
 }
 
+// TellUnchecked must come before the replies of a transaction behind which its backend has not shown backend.StandbyNamesSQL.
+func (p *Pool) TellUnchecked(client *Told) { client.Unchecked.Store(uint64(p.upstream.Now())) }
+
 // glanceAfterWork has the primary checked as soon as work pauses. Its log also grows without commits, and a successor
 // must have all that the check sees. On average this no more than doubles the checks.
 func (p *Pool) glanceAfterWork(now time.Time) {
@@ -30,11 +33,13 @@ func (p *Pool) glanceAfterWork(now time.Time) {
 
 // evictMisled ends the clients that may have seen a commit which a new primary lacks.
 func (p *Pool) evictMisled() {
-	since := p.upstream.TakeDoubt(p.stillSince.Load() != 0)
-	if since == 0 {
+	doubt := p.upstream.TakeDoubt(p.stillSince.Load() != 0)
+	if doubt == (primary.Doubt{}) {
 		return
 	}
-	evicted := p.evict(func(m *login.Member) bool { return primary.Moment(m.Told.Moment.Load()) >= since })
+	evicted := p.evict(func(m *login.Member) bool {
+		return doubt.Covers(primary.Moment(m.Told.Moment.Load()), primary.Moment(m.Told.Unchecked.Load()))
+	})
 	if evicted > 0 {
 		p.note(slog.LevelWarn, "ending the clients that were answered just before the failover, since the new primary may lack what they saw", "clients", evicted)
 	}

@@ -34,29 +34,34 @@ func TestClientsStayOnlyOnEvidence(t *testing.T) {
 		"the named one of two":              {senders{`"B"`, []sender{b, c}}, follower, promoted(200), 0},
 		"the other of two":                  {senders{"c", []sender{b, c}}, follower, promoted(200), latest},
 		"either of two":                     {senders{"ANY 1 (b, c)", []sender{b, c}}, follower, promoted(200), latest},
-		"both of two":                       {senders{"2 (*)", []sender{b, c}}, follower, promoted(200), 0},
+		"both of two":                       {senders{"2 (b, c)", []sender{b, c}}, follower, promoted(200), 0},
+		"the only one that has come":        {senders{"*", []sender{b}}, follower, promoted(200), latest},
+		"one of two, if the other is away":  {senders{"b, c", []sender{b}}, follower, promoted(200), latest},
 		"a namesake of the synchronous":     {senders{"b", []sender{{"1", "b", "", 0}}}, follower, promoted(200), latest},
-		"a cascade from it":                 {senders{"*", []sender{c}}, follower, promoted(200), latest},
+		"a cascade from it":                 {senders{"c", []sender{c}}, follower, promoted(200), latest},
 		"one that has just been named":      {senders{"b", []sender{b}}, follower, promoted(195), preceding},
 		"one that has restarted since":      {senders{"b", []sender{b}}, follower, server("b", 2, 200, -time.Second, seals{}), latest},
 		"one that skips a timeline":         {senders{"b", []sender{b}}, follower, server("b", 3, 900, time.Hour, seals{}), always},
 		"one known only by the slot it has": {senders{"b", []sender{b}}, Sighting{Slot: b.slot}, promoted(200), 0},
 	} {
 		h := &history{of: old, senders: one.all, preceding: milestone{100, preceding, first}, latest: milestone{200, latest, second}}
-		h.quorum = h.quorum.follow(one.senders, 200)
-		if got := h.lostSince(Progress{Alive: alive}, one.seen, one.next); got != one.want {
+		h.quorum = h.quorum.follow(one.senders, 0, 200)
+		if got := h.lostSince(Progress{Alive: alive}, one.seen, one.next, 0).all; got != one.want {
 			t.Errorf("%s: clients are ended from moment %d, want %d", name, got, one.want)
+		}
+		if got := h.lostSince(Progress{Alive: alive}, one.seen, one.next, 1); got.all == 0 && one.all != nil {
+			t.Errorf("%s: clients stay, though a commit has gone by another setting", name)
 		}
 	}
 }
 
 func TestQuorumBeginsAgainWhenItChanges(t *testing.T) {
 	b := sender{"1", "b", "slot_b", 100}
-	q := quorum{}.follow(senders{"b", []sender{b}}, 100).follow(senders{"b", []sender{b}}, 200)
+	q := quorum{}.follow(senders{"b", []sender{b}}, 0, 100).follow(senders{"b", []sender{b}}, 0, 200)
 	if !q.waitsFor(b.slot, 100) {
 		t.Error("the same quorum has begun again")
 	}
-	if b.pid = "2"; q.follow(senders{"b", []sender{b}}, 300).waitsFor(b.slot, 200) {
+	if b.pid = "2"; q.follow(senders{"b", []sender{b}}, 0, 300).waitsFor(b.slot, 200) {
 		t.Error("another may have had the commits while the standby was away")
 	}
 }

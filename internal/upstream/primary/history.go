@@ -19,6 +19,22 @@ type Moment uint64
 // always is the moment before all others.
 const always Moment = 1
 
+// Doubt says from when on clients may have seen commits that the primary lacks. Zero is never.
+type Doubt struct {
+	all       Moment
+	unchecked Moment // for replies that only a synchronous standby would vouch for
+}
+
+// Covers takes the last moment at which a client was told of any commit, and of an unchecked one.
+func (d Doubt) Covers(told, unchecked Moment) bool {
+	return d.all != 0 && told >= d.all || d.unchecked != 0 && min(told, unchecked) >= d.unchecked
+}
+
+func (d Doubt) with(other Doubt) Doubt {
+	earlier := func(a, b Moment) Moment { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+	return Doubt{earlier(d.all, other.all), earlier(d.unchecked, other.unchecked)}
+}
+
 // milestone says that all which anyone saw before a moment is in the log up to lsn.
 type milestone struct {
 	lsn    uint64
@@ -38,7 +54,7 @@ type history struct {
 	checks            atomic.Uint64
 	latest, preceding milestone
 	snapshot          string // at the latest
-	doubt             Moment // see TakeDoubt
+	doubt             Doubt  // see TakeDoubt
 	excused           bool   // a planned switchover lifts that doubt
 }
 
@@ -59,21 +75,21 @@ func (u *Upstream) flushed() uint64 {
 	return u.history.flushed
 }
 
-// TakeDoubt returns the moment from which clients may have seen commits that the primary lacks, once. Zero is none.
+// TakeDoubt returns it once.
 // A planned switchover has lost nothing if the successor's log ends with the primary's, or the servers withhold their positions.
-func (u *Upstream) TakeDoubt(planned bool) (since Moment) {
+func (u *Upstream) TakeDoubt(planned bool) (d Doubt) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if since, u.history.doubt = u.history.doubt, 0; planned && u.history.excused {
-		return 0
+	if d, u.history.doubt = u.history.doubt, (Doubt{}); planned && u.history.excused {
+		return Doubt{}
 	}
-	return since
+	return d
 }
 
 // resume begins the history of a new run, and reports whether that has lost commits which a check had seen. It needs u.mu.
 func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool) {
 	h := &u.history
-	h.excused = h.doubt == 0 && (next.Resumed == Resumption{} || p.Position == Position{} || h.isPromoted(*p, seen, next) && h.endsAt(next.Resumed.LSN))
+	h.excused = h.doubt == Doubt{} && (next.Resumed == Resumption{} || p.Position == Position{} || h.isPromoted(*p, seen, next) && h.endsAt(next.Resumed.LSN))
 	switch {
 	case h.of.Started == "", next.Started == h.of.Started && !u.Config().Standby:
 	case u.Config().Standby: // it may be behind what clients have read
@@ -82,42 +98,43 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 		rewound = next.mayBeOf(h.of.Place)
 		h.rewinds++
 	default:
-		if since := h.lostSince(*p, seen, next); since != 0 {
-			h.doubt = min(cmp.Or(h.doubt, since), since)
-		}
+		h.doubt = h.doubt.with(h.lostSince(*p, seen, next, u.Strays()))
 	}
 	if next.Resumed.lacks(p.Position) || rewound {
 		p.Position = Position{}
 	}
 	p.Confirmed, p.Alive = p.Position, time.Now()
 	h.of, h.flushed, h.snapshot, h.senders, h.quorum = next.Run, 0, "", nil, quorum{}
+	u.RelyOn(nil)
 	h.received, h.preceding, h.latest = nil, milestone{}, milestone{lsn: next.Resumed.LSN, before: h.nextMoment()}
 	return rewound
 }
 
-// lostSince returns the moment from which a client may have been told of a commit that the next run lacks, or zero if
-// it has them all. Every client that was answered since then is ended, so whatever proves more of a successor belongs here.
+// lostSince returns when a client may have been told of a commit that the next run lacks, given the count of backend.Strays.
+// Every client that was answered since then is ended, so whatever proves more of a successor belongs here.
 // Being ahead of the primary proves nothing by itself, since a copy may have got there by a history of its own.
-func (h *history) lostSince(p Progress, seen Sighting, next answer) Moment {
+func (h *history) lostSince(p Progress, seen Sighting, next answer, strays uint64) Doubt {
 	fork, slot := next.Resumed.LSN, cmp.Or(seen.Slot, next.Slot)
 	ranBeside := next.Born.Before(p.Alive)
 	followed := h.isPromoted(p, seen, next) && (seen.Follows == h.of.Started || ranBeside && feeds(h.senders, slot, fork))
 	has := func(m milestone) bool {
 		return m.lsn != 0 && m.lsn <= fork && (followed || slices.Contains(next.seals.commits, m.seal))
 	}
+	since := always
+	for _, m := range []milestone{h.preceding, h.latest} {
+		if has(m) {
+			since = m.before
+		}
+	}
 	switch {
 	case next.seals.scans.spells(h.of.Started): // it was shut down, with all that it had
-		return 0
-	case followed && ranBeside && h.quorum.waitsFor(slot, fork):
-		return 0
-	case has(h.latest) && next.Place == h.of.Place && next.Born.After(p.Alive) && h.received.areWithin(fork, next.Born):
-		return 0
-	case has(h.latest):
-		return h.latest.before
-	case has(h.preceding):
-		return h.preceding.before
+		return Doubt{}
+	case strays != h.quorum.strays:
+	case followed && ranBeside && h.quorum.waitsFor(slot, fork),
+		has(h.latest) && next.Place == h.of.Place && next.Born.After(p.Alive) && h.received.areWithin(fork, next.Born):
+		return Doubt{unchecked: since}
 	}
-	return always
+	return Doubt{all: since}
 }
 
 // isPromoted reports whether the next run's recovery has ended in a promotion to the next timeline, and not after a crash in a history of its own.
@@ -197,7 +214,10 @@ func (h *history) advance(kept *Position, now Position, quiet bool) {
 // followHistory is the health check's part.
 func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 	began, moment := time.Now(), u.history.nextMoment()
-	senders := readSenders(ctx, c)
+	strays, senders := u.Strays(), readSenders(ctx, c)
+	if c.Generation == u.Generation() {
+		u.RelyOn(senders.reliable())
+	}
 	rows, err := c.QueryIfAllowed(ctx, progressSQL)
 	switch {
 	case err != nil:
@@ -219,7 +239,7 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 		u.memory.Alive, h.received = began, nil
 		h.advance(&u.memory.Position, now, row[2] == "t" && row[3] != h.snapshot)
 		h.pass(milestone{now.LSN, moment, seal}, row[3])
-		h.senders, h.quorum = senders.all, h.quorum.follow(senders, now.LSN)
+		h.senders, h.quorum = senders.all, h.quorum.follow(senders, strays, now.LSN)
 	}
 	return q.err
 }

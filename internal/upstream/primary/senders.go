@@ -53,30 +53,48 @@ var (
 	standbyName  = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,()"]+`)
 )
 
-// candidates returns the senders whose word may release a commit.
-func (s senders) candidates() []sender {
+func (s senders) names() []string {
 	names := standbyName.FindAllString(quorumPrefix.ReplaceAllString(s.setting, ""), -1)
-	return slices.DeleteFunc(slices.Clone(s.all), func(one sender) bool {
-		return !slices.ContainsFunc(names, func(name string) bool {
-			if name[0] == '"' {
-				name = strings.ReplaceAll(name[1:len(name)-1], `""`, `"`)
-			}
-			return name == "*" || strings.EqualFold(name, one.name)
-		})
-	})
+	for i, name := range names {
+		if name[0] == '"' {
+			names[i] = strings.ReplaceAll(name[1:len(name)-1], `""`, `"`)
+		}
+	}
+	return names
 }
 
-// quorum says that each commit past a place in the log has waited for so many of its members. It is zero if none need have.
+// required returns the senders for each of which every commit waits. There are none if another could stand in, if only until the next check.
+func (s senders) required() (required []sender) {
+	names := s.names()
+	for _, one := range s.all {
+		if slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, one.name) }) {
+			required = append(required, one)
+		}
+	}
+	if needs := backend.Quorum(s.setting); len(names) != needs || len(required) != needs || slices.Contains(names, "*") {
+		return nil
+	}
+	return required
+}
+
+// reliable returns the setting if a failover could rest on it, or else nil.
+func (s senders) reliable() *string {
+	if slices.ContainsFunc(s.required(), func(one sender) bool { return one.slot != "" }) {
+		return &s.setting
+	}
+	return nil
+}
+
+// quorum says that each commit past a place in the log has waited for all its members, while backend.Strays has a value.
 type quorum struct {
 	senders
-	needs int
-	past  uint64
+	strays, past uint64
 }
 
-// follow takes a check's senders, and how far the log went once it had read them. Any change begins another quorum.
-func (q quorum) follow(s senders, flushed uint64) quorum {
-	now := quorum{senders{s.setting, s.candidates()}, backend.Quorum(s.setting), flushed}
-	if now.setting == q.setting && slices.EqualFunc(now.all, q.all, func(a, b sender) bool { return a.pid == b.pid }) {
+// follow takes what a check has read, in that order. Any change begins another quorum.
+func (q quorum) follow(s senders, strays, flushed uint64) quorum {
+	now := quorum{senders{s.setting, s.required()}, strays, flushed}
+	if now.setting == q.setting && strays == q.strays && slices.EqualFunc(now.all, q.all, func(a, b sender) bool { return a.pid == b.pid }) {
 		now.past = q.past
 	}
 	return now
@@ -84,5 +102,5 @@ func (q quorum) follow(s senders, flushed uint64) quorum {
 
 // waitsFor reports whether every commit has reached the standby with a slot, which has the log up to lsn.
 func (q quorum) waitsFor(slot string, lsn uint64) bool {
-	return len(q.all) == q.needs && q.past <= lsn && feeds(q.all, slot, lsn)
+	return q.past <= lsn && feeds(q.all, slot, lsn)
 }

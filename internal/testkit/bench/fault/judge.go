@@ -30,6 +30,8 @@ type failure struct {
 	// late is true if it went unsent into a connection whose last statement had failed.
 	// A node that loses a backend reports the error, and closes the connection afterwards.
 	late bool
+	// unchecked is when the client last had an answer that had passed through, behind which its backend may have been lost.
+	unchecked time.Duration
 }
 
 // rejected reports whether the connection ended between the statement's own error and its ReadyForQuery, or the ROLLBACK.
@@ -63,7 +65,8 @@ func (e event) explains(f failure) bool {
 // dismisses reports whether the node has ended a client that a crash may have misled, while its request waited there.
 // A row of a flush that was rolled back waits again, though a link has carried it. The audit demands that it is not stored.
 func (e event) dismisses(f failure) bool {
-	return e.alone && e.kind.reach == breaksPrimary && f.Code == shuttingDown && f.route != sentAlone
+	misled := e.alone && e.kind.reach == breaksPrimary || e.kind.reach >= breaksPrimary && f.unchecked > e.from
+	return misled && f.Code == shuttingDown && f.route != sentAlone
 }
 
 // judge finds the fault that explains each failure in the log. It rewrites the
@@ -86,6 +89,7 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 			}
 			f := failure{Attempt: a, route: routes[token]}
 			f.passed = w.Row(token, a.Due).InTransaction || (a.Code != unknownOutcome && f.route == unsent && mayParse(w, &c, n))
+			f.unchecked = passedBefore(w, &c, n, routes)
 			f.late = a.Code == record.Code{} && f.route == unsent && followsError(w, &c, n)
 			if i := lastIndex(events, func(e event) bool { return e.explains(f) }); i >= 0 {
 				if events[i].storesNothing(f) {
@@ -135,6 +139,18 @@ func followsError(w *workload.Workload, c *record.Client, n int) bool {
 	}
 	before := &c.Attempts[n-1]
 	return before.Outcome == record.Failed || (before.Outcome == record.Acked && before.Flags == 0 && rowOf(w, c, n-1).ReadBack)
+}
+
+// passedBefore returns when the statement before attempt n on its connection was answered, if that did not merge. Otherwise it returns 0.
+func passedBefore(w *workload.Workload, c *record.Client, n int, routes map[record.Token]route) time.Duration {
+	if firstOnConnection(c, n) == n {
+		return 0
+	}
+	before, row := &c.Attempts[n-1], rowOf(w, c, n-1)
+	if before.Outcome == record.Failed || row.ReadBack || row.InTransaction || row.Kind == workload.Select || routes[record.NewToken(c.ID, n-1)] == sentAlone {
+		return before.Done
+	}
+	return 0
 }
 
 func lastIndex[E any](list []E, match func(E) bool) int {
