@@ -163,7 +163,7 @@ Five clients call a function 15 ms apart, under a key of 10 ms, through 16 backe
 The price falls on statements that could lose a write. pgbench called that function for 100,000 devices, on cores that other work kept stalling. In two runs each, 20 clients got 40001 for 0.1 to 0.2% of their calls,
 and none before. 150 clients got it for 14 and 20%, and for 6 and 10% before. With 900 the noise hid any difference.
 
-`max-hold` scales all of these limits, so that a test on a busy machine gets no refusal by chance. A pause refuses whatever it is set to.
+`max-hold` scales all of these limits, so that a test on a busy machine gets no refusal by chance. At first a pause refused whatever that was set to, which failed the differential tests: they gather their batches by a pause.
 
 ### What no refusal of ours reaches
 

@@ -78,11 +78,9 @@ func (e *Engine) NoteQueued(got *pool.Lease, asked time.Time) {
 // Weigh returns the Hold of a request that came so long ago, and is about to start.
 func (e *Engine) Weigh(held time.Duration) Hold {
 	switch limit := e.lateStarts.limit; {
-	case held >= limit.longest(), e.server.resumedWithin(held):
-		return Hold{held, Bunched}
 	case held <= limit.noise():
 		return Hold{held, Harmless}
-	case e.stalls.covers(limit, e.now()-held):
+	case held >= limit.longest(), e.server.resumedWithin(held), e.stalls.covers(limit, e.now()-held):
 		return Hold{held, Bunched}
 	}
 	return Hold{held, Shifted}
