@@ -103,7 +103,6 @@ func (s *session) secure(checked bool) error {
 			l.work.commits.Interrupted = true // so that the loss is uncertain
 			return l.Lose(err)
 		}
-		s.m.pool.TellUnchecked(&s.client.Told) // the barrier has come behind the check
 	}
 	l.work.commits.NoteSecured()
 	return nil
@@ -131,6 +130,7 @@ func (s *session) awaitBarrier(checked bool) error {
 		case err != nil && ctx.Err() != nil:
 		case wasCancelled(err) && !l.work.reach.Kinds.Has(reach.Stores) && !s.m.barrier.StandbyAway(l.Conn): // it was not meant for this read
 		case errors.Is(err, barrier.ErrNoBackend) && s.txn.Idle() && l.Ops.Head() == nil && l.Ops.State() == pipeline.Synced:
+			s.m.pool.TellUnchecked(&s.client.Told)
 			return doubt.SecureBy(s.runBarrier)
 		default:
 			return err

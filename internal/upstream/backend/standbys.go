@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"context"
+
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
@@ -49,12 +51,15 @@ func (c *Conn) ReadStandbyNames(asked, committed bool) error {
 }
 
 // CheckStandbyNames does both in a round trip of its own, behind a commit.
-func (c *Conn) CheckStandbyNames() error {
+func (c *Conn) CheckStandbyNames(ctx context.Context) error {
 	request, asked := c.AskStandbyNames(nil)
-	if asked {
+	if !asked {
+		return nil
+	}
+	return c.within(ctx, func() error {
 		if err := c.Write(request); err != nil {
 			return err
 		}
-	}
-	return c.ReadStandbyNames(asked, true)
+		return c.ReadStandbyNames(asked, true)
+	})
 }
