@@ -131,6 +131,48 @@ func (s *stage) compareAtANewBranch(role, change string) {
 	harness.Compare(s.t, direct, first.clients[0], add("t")(0))
 }
 
+// The check of the first function holds again once the right has come and gone, but the plan of the one that both call is from in between.
+func TestFlushKeepsNoPlanFromWhileItsRoleHadARight(t *testing.T) {
+	const schema = `CREATE ROLE {app} LOGIN; CREATE TABLE secret (k int PRIMARY KEY, v int); INSERT INTO secret VALUES (1, 9); ALTER TABLE secret ENABLE ROW LEVEL SECURITY;
+		CREATE TABLE t (v int); CREATE TABLE u (v int); GRANT ALL ON t, u, secret TO PUBLIC;
+		CREATE FUNCTION peek() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT v FROM secret WHERE k = 1); END'`
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		named := newRoleNames()
+		s := bareStage(t, pg.NewDatabase(t, named(schema)), fewBackends...)
+		into := func(table string) rowMaker {
+			return func(int) harness.Step { return harness.Query("INSERT INTO " + table + " VALUES (peek()) RETURNING v") }
+		}
+		role := named("{app}")
+		other := s.crowd(s.proxied().As(role, ""), 1)
+		other.warm(into("t"))
+		s.direct.Exec(t, named("ALTER ROLE {app} BYPASSRLS"))
+		other.warm(into("u"))
+		s.direct.Exec(t, named("ALTER ROLE {app} NOBYPASSRLS"))
+		harness.Compare(t, s.dial(s.direct, role), s.dial(s.proxied(), role), into("t")(0))
+	})
+}
+
+// No check covers what these names stand for, so a new client must get new plans.
+func TestNewClientFindsTheNamesInAFunctionsStrings(t *testing.T) {
+	const schema = `CREATE SCHEMA one; CREATE COLLATION bytes FROM "C"; CREATE TYPE state AS ENUM ('active'); CREATE TABLE t (v text); CREATE TABLE kinds (kind regtype);
+		CREATE DOMAIN place AS regnamespace; CREATE TABLE places (at place[]);
+		CREATE FUNCTION run() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN NEW; END$$; CREATE TRIGGER run BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION run()`
+	eachNamed(t, map[string]struct{ body, change string }{
+		"a collation": {"NEW.v := upper('a' COLLATE bytes)", "ALTER COLLATION bytes RENAME TO old"},
+		"a cast":      {"NEW.v := 'state'::regtype::oid > 0", "ALTER TYPE state RENAME TO old"},
+		"a column":    {"INSERT INTO kinds VALUES ('state')", "ALTER TYPE state RENAME TO old"},
+		"a domain":    {"INSERT INTO places VALUES ('{one}')", "ALTER SCHEMA one RENAME TO old"},
+	}, func(t *testing.T, c struct{ body, change string }) {
+		eachStage(t, []string{fmt.Sprintf(schema, c.body)}, func(t *testing.T, s *stage) {
+			row := harness.Query("INSERT INTO t DEFAULT VALUES RETURNING v")
+			s.crowd(s.proxied(), 1).decide(func(int) harness.Step { return row })
+			s.direct.Exec(t, c.change)
+			harness.Compare(t, s.dial(s.direct, ""), s.dial(s.proxied(), ""), row)
+		}, fewBackends...)
+	})
+}
+
 // Alone, a search by the whole key locks one partition. With all of thousands, the server's lock table would fill.
 func TestSearchOfAPartitionedTableLocksOnePartition(t *testing.T) {
 	eachNamed(t, map[string]string{
