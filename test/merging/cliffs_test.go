@@ -23,6 +23,11 @@ type catalogReads struct {
 
 // watchCatalogReads replaces the stage's proxy with one whose links are watched.
 func (s *stage) watchCatalogReads(flags ...string) *catalogReads {
+	return s.watchFlushes("pg_get_expr", flags...)
+}
+
+// watchFlushes is the same for any statements of flush backends that have some text.
+func (s *stage) watchFlushes(text string, flags ...string) *catalogReads {
 	relay, err := faultlink.Start(s.direct.Addr)
 	harness.Must(s.t, err)
 	s.t.Cleanup(relay.Close)
@@ -35,7 +40,7 @@ func (s *stage) watchCatalogReads(flags ...string) *catalogReads {
 	relay.SetRule(func(m faultlink.Message) faultlink.Action {
 		first, rest, _ := bytes.Cut(m.Body, []byte{0})
 		if m.Is(faultlink.ToServer, 'P') {
-			readsDefinitions.Store(prepared{m.Link, string(first)}, bytes.Contains(rest, []byte("pg_get_expr")))
+			readsDefinitions.Store(prepared{m.Link, string(first)}, bytes.Contains(rest, []byte(text)))
 		}
 		if !m.Is(faultlink.ToServer, 'B') || !m.Link.IsFlush() {
 			return faultlink.Action{}

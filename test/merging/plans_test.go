@@ -153,6 +153,25 @@ func TestFlushKeepsNoPlanFromWhileItsRoleHadARight(t *testing.T) {
 	})
 }
 
+// Each drop of its plans has a backend plan and stamp all of its tables again.
+func TestNewClientsOfTriggersCostNoPlans(t *testing.T) {
+	schema := []string{`CREATE TABLE t (k int); CREATE TABLE u (k int); CREATE TABLE log (id serial, k int);
+		CREATE FUNCTION logged() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN INSERT INTO log (k) VALUES (NEW.k); RETURN NULL; END';
+		CREATE TRIGGER logged AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION logged(); CREATE TRIGGER logged AFTER INSERT ON u FOR EACH ROW EXECUTE FUNCTION logged()`}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		drops := s.watchFlushes("DISCARD PLANS", fewBackends...)
+		const clients = 10
+		for range clients {
+			c := s.crowd(s.proxied(), 1)
+			c.warm(numbered("INSERT INTO t VALUES ($1)"))
+			c.warm(numbered("INSERT INTO u VALUES ($1)"))
+		}
+		if n := drops.count.Load(); n == 0 || n > clients/2 {
+			t.Errorf("%d clients have cost %d drops, want one for each backend", clients, n)
+		}
+	})
+}
+
 // No check covers what these names stand for, so a new client must get new plans.
 func TestNewClientFindsTheNamesInAFunctionsStrings(t *testing.T) {
 	const schema = `CREATE SCHEMA one; CREATE COLLATION bytes FROM "C"; CREATE TYPE state AS ENUM ('active'); CREATE TABLE t (v text); CREATE TABLE kinds (kind regtype);

@@ -42,12 +42,12 @@ var (
 // compared on this backend, nothing has changed since. Only if it does not is
 // the version compared again, so that ANALYZE and the like fail no flush.
 type Table struct {
-	facts              *catalog.Table
-	check              Statement
-	databaseCheck      string // the part of it that is the same for all tables
-	checkedReport      string // report with that part
-	condition          string // see Identity
-	runsCode, notifies bool
+	facts                       *catalog.Table
+	check                       Statement
+	databaseCheck               string // the part of it that is the same for all tables
+	checkedReport               string // report with that part
+	condition                   string // see Identity
+	runsCode, lasting, notifies bool
 
 	retired   atomic.Bool
 	epoch     atomic.Uint64 // rises when a stamp fails, so that the other backends renew theirs without failing
@@ -64,7 +64,8 @@ type Identity struct {
 	Name      sqltext.Name // as clients write it; another table may come to shadow it. A call has none
 	Condition string       // SQL that must stay true, or empty
 	RunsCode  bool         // the condition covers functions that its rows run
-	Notifies  bool         // and those may
+	Lasting   bool         // and all that their plans hold
+	Notifies  bool         // they may
 }
 
 // codeCheckFailed is the SQLSTATE of the check's deliberate bad cast.
@@ -82,7 +83,7 @@ func (t *Table) Weight() int { return t.facts.Weight() + len(t.check.SQL) + 2*le
 
 // NewTable returns the Table for facts that were read at the given time.
 func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
-	t := &Table{facts: facts, runsCode: id.RunsCode, notifies: id.Notifies, condition: cmp.Or(id.Condition, "true")}
+	t := &Table{facts: facts, runsCode: id.RunsCode, lasting: id.Lasting, notifies: id.Notifies, condition: cmp.Or(id.Condition, "true")}
 	t.verified.Store(int64(read))
 	// Each search_path gets its own statement, which the server would otherwise plan again at each change of it.
 	database := fmt.Sprintf("%s -- %x", failUnless(facts.SameCasts()+" AND "+facts.SameDecoding()+" AND "+facts.SameDefaults(), whyChecked), xxhash.Sum64String(facts.Context()))
@@ -250,9 +251,6 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 		if there := b.use(&t.check); there != nil && there.stamp != nil && there.epoch == f.epoch && there.discards == b.discards {
 			continue
 		}
-		if t.runsCode && b.prepared[&t.check] == nil { // a name may have come to mean something else
-			b.ran.since = 0
-		}
 		if findings = append(findings, new(f)); len(findings) == 1 {
 			b.sweep = true // a new table is likely an old one's successor
 			p.begin()
@@ -307,7 +305,9 @@ func (b *Backend) checkFailed(at *step, err error) error {
 		return ErrNearEnd
 	}
 	t := at.table
-	t.epoch.Add(1)
+	if t.epoch.Add(1); t.runsCode { // its rows may have made plans under a change that does not last
+		b.ran.since = 0
+	}
 	if there := b.prepared[&t.check]; there != nil && !there.stood {
 		return ErrChanging
 	}
