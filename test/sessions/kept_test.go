@@ -1,6 +1,7 @@
 package sessions
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
@@ -11,7 +12,7 @@ import (
 // freed, with all the statements and plans that it keeps.
 func TestKeptPlans(t *testing.T) {
 	t.Parallel()
-	for _, sc := range readScripts(t, "testdata/kept/traps.txt") {
+	for _, sc := range slices.Concat(readScripts(t, "testdata/kept/traps.txt"), readScripts(t, "testdata/kept/gateway.txt")) {
 		sc.undisturbed = true
 		t.Run(sc.title, func(t *testing.T) {
 			t.Parallel()
