@@ -24,7 +24,7 @@ func (w *walk) call(key catalog.Key, u use, args []argument, t *trigger) {
 	if o == nil || !w.spend(len(o.functions)) {
 		return
 	}
-	if o.many {
+	if w.holding.noteHeldCall(o, u, args); o.many {
 		w.postpone(key, func(key catalog.Key) { w.call(key, u, args, t) })
 	}
 	if w.inDomain() && u.has(invoke) && key.Schema == "" && (o.many || o.spreadsFunctions()) {
@@ -58,6 +58,7 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 		w.behave(w.where, conduct{kinds: unseenWork})
 		return
 	}
+	defer w.noteCode(f, t)()
 	var caller *function
 	if k := w.work; k != nil {
 		w.noteFunction(f, outer)

@@ -84,6 +84,14 @@ func traits(v *Verdict) []string {
 			words = append(words, prefix+":"+strings.ReplaceAll(name, Unknown, "?"))
 		}
 	}
+	h := v.Held()
+	for name, has := range map[string]bool{
+		"covered": h.Covered, "searches": h.Searches, "secured": h.Secured, "code": h.Code, "undoable": h.Undoable, "actor": h.Actor != "", "types": h.Types != "", "enums": h.Enums != "",
+	} {
+		if has {
+			words = append(words, name)
+		}
+	}
 	for _, d := range v.Defaults {
 		words = append(words, "reset:"+d.Name)
 	}
