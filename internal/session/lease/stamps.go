@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+
 	"fmt"
 	"slices"
 	"strconv"
@@ -29,21 +31,16 @@ AND CASE WHEN pg_catalog.chareq(typtype, 'd') THEN pg_catalog.domain_in(NULL, oi
 // A commit is visible before other backends are told of it, but keeps its locks until they are. So unless a dropped
 // function or constraint is still locked, the backend has heard of all that its snapshot shows.
 var heardSQL = fmt.Sprintf(`CASE WHEN NOT EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE ($1 OR $2 OR pg_catalog.int8gt($3, '0'))
-AND (pg_catalog.oideq(classid, '%d') OR pg_catalog.oideq(classid, '%d')) AND pg_catalog.texteq(mode, 'AccessExclusiveLock')) THEN %s IS NULL END`, pgProc, pgConstraint, hearSQL)
-
-// withoutScan is true if a condition is, and the backend has known that without a scan of an index.
-func withoutScan(index int, condition string) string {
-	return "pg_catalog.int8eq(" + scans(index) + ", CASE WHEN " + condition + " THEN " + scans(index) + " END) IS TRUE"
-}
+AND (pg_catalog.oideq(classid, '%d') OR pg_catalog.oideq(classid, '%d')) AND pg_catalog.texteq(mode, 'AccessExclusiveLock')) THEN %s IS NULL END`, pgProc, pgConstraint, catalog.HearSQL)
 
 // maxStamped is the size of a catalog from which its stamp would cost more than a refuted check.
 const maxStamped = 16 << 20
 
 // stampSQL is NULL unless it is wanted, and the catalog is small enough.
-func stampSQL(wanted, catalog, rows string) string {
+func stampSQL(wanted, table, rows string) string {
 	return fmt.Sprintf("CASE WHEN %[1]s AND pg_catalog.int84le(pg_catalog.pg_relation_size('pg_catalog.%[2]s'::pg_catalog.regclass, 'main'), %[4]d) THEN "+
 		"(SELECT COALESCE(pg_catalog.bit_xor(pg_catalog.hash_array_extended(ARRAY[xmin], oid::pg_catalog.int8)), '0') FROM pg_catalog.%[2]s WHERE %[3]s) END",
-		wanted, catalog, rows, maxStamped)
+		wanted, table, rows, maxStamped)
 }
 
 // Stamp gives Stamps, and then true if no function or check has come and gone since the backend last ran it.
@@ -52,7 +49,7 @@ var Stamp = Statement{14, "SELECT " + strings.Join([]string{
 	stampSQL("$1", "pg_proc", "oid OPERATOR(pg_catalog.>=) '16384'::pg_catalog.oid"),
 	stampSQL("$2", "pg_type", "pg_catalog.oideq(typrelid, '0') AND pg_catalog.oidne(typarray, '0')"), // the others change with a relation or one of these
 	stampSQL("pg_catalog.int8gt($3, '0')", "pg_constraint", "pg_catalog.oidne(contypid, '0')"),
-	"CASE WHEN " + heardSQL + " THEN LEAST(" + withoutScan(namesakesIndex, askSQL) + ", " + withoutScan(domainChecksIndex, askDomainsSQL) + ") END", // AND would skip one
+	"CASE WHEN " + heardSQL + " THEN LEAST(" + catalog.WithoutScan(namesakesIndex, askSQL) + ", " + catalog.WithoutScan(domainChecksIndex, askDomainsSQL) + ") END", // AND would skip one
 }, ", ")}
 
 // builtInDomains is how many of those witnesses there are.

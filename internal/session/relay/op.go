@@ -31,6 +31,7 @@ type Op struct {
 	Reason   *wire.Error         // replaces the server's error
 	Edited   *carry.Edited       // how the text differs from the client's
 	Swallows int                 // so many of the Query's next statements are ones that the node has added
+	Takes    func(row []string)  // gets its row, in place of Line.Answer
 	Undone   func()              // takes back what queuing it has changed, if it fails or is skipped
 	Done     int                 // statements of a Query that have completed
 }
@@ -61,6 +62,10 @@ func (a *Answer) Add(o *Op, typ byte, body []byte) (err error) {
 		a.Params, err = wire.DecodeParameterDescription(body)
 	case o.Learns && typ == wire.MsgRowDescription:
 		a.Fields, err = wire.DecodeRowDescription(body)
+	case o.Takes != nil && typ == wire.MsgDataRow:
+		var row []string
+		row, err = backend.TextRow(body)
+		o.Takes(row)
 	case o.Asked && typ == wire.MsgDataRow:
 		var row []string
 		row, err = backend.TextRow(body)
