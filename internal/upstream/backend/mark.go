@@ -35,7 +35,7 @@ func (d *Dialer) DialBeside(ctx context.Context, other *Conn) (*Conn, error) {
 		return nil
 	})
 	if err == nil {
-		c.opened, c.Generation = time.Now(), other.Generation
+		c.opened, c.Generation, c.commits = time.Now(), other.Generation, &d.commits
 	}
 	return c, err
 }
