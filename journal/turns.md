@@ -46,7 +46,9 @@ And a look-up waits for its lender for at least a turn. The three were measured 
 
 A first form counted the gap from the eviction. With 49 nodes on a server of three cores that changed nothing: a node's new backend was mostly still being opened when the gap ended.
 
-## Why it is not removed
+## Why it was not removed
+
+[It since has been](lent-backends.md), for the common parameters.
 
 A hundred nodes with four sets need 400 backends for their sessions, and 200 more for flushes and for themselves. To stay within 400, a backend would have to serve other sets than its own.
 But nothing changes what `RESET` gives on a live connection, and a transaction that has begun on one cannot move when a later statement turns out to reset the zone or read its source.

@@ -46,7 +46,7 @@ func (w *walk) call(key catalog.Key, u use, args []argument, t *trigger) {
 }
 
 // unseenWork is what a function may do that is taken to be plain without being read.
-const unseenWork = RunsCode | Writes | Draws | DrawsAny | SkipsWithin | Notifies | ShowsCustom | varies
+const unseenWork = RunsCode | Writes | Draws | DrawsAny | SkipsWithin | Notifies | ShowsCustom | ShowsOrigins | varies
 
 func (w *walk) function(f *function, args []argument, t *trigger) {
 	outer, under, definer := w.where, w.under, w.definer

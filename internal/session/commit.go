@@ -157,7 +157,7 @@ func (s *session) runBarrier(sql string) error {
 // standby that is away, though it may only have read. Until then, its locks still tell.
 func (s *session) beforeCommit() error {
 	l := s.link
-	if l.work.reach.Kinds.Has(lasts) || s.inBlock() { // otherwise vetRead follows
+	if l.work.reach.Kinds.Has(lasts) || s.inBlock() || l.work.unvetted { // otherwise vetRead follows
 		if err := s.vetBeforeCommit(); err != nil {
 			return err
 		}
@@ -175,7 +175,7 @@ func (s *session) beforeCommit() error {
 // needsBeforeCommit reports whether a Query must go in the extended protocol, for beforeCommit to fit in.
 func (s *session) needsBeforeCommit(query *prepared.Statement) bool {
 	text := s.summaryOf(query)
-	return text.Count == 1 && !text.Params && (text.Plannable && s.waitsThoughItReads(query) || s.writesByBorrowed(query))
+	return text.Count == 1 && !text.Params && (text.Plannable && s.waitsThoughItReads(query) || s.writesByBorrowed(query) || s.env.Lent && commitsAtSync(text))
 }
 
 // waitsThoughItReads reports whether only beforeCommit can spare a text the wait for a standby.

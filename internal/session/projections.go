@@ -53,8 +53,8 @@ func (s *session) vet() bool {
 
 // vetBeforeCommit is for a request that has yet to end.
 func (s *session) vetBeforeCommit() error {
-	if s.link.work.borrowed == nil {
-		return nil
+	if err := s.vetLentWithin(); err != nil || s.link.work.borrowed == nil {
+		return err
 	} else if err := s.link.CatchUp(); err != nil {
 		return err
 	} else if !s.vet() {

@@ -77,6 +77,9 @@ func runUnlike(t *testing.T, pg *harness.Postgres, seed uint64) {
 	// A node with fewer backends replaces them all the time, which is dear.
 	s := bareStage(t, twin, append([]string{fmt.Sprint("--max-backends=", 24-12*(seed%4/3))}, harness.OutwaitLocks...)...)
 	s.watcher = twin.Dial(t)
+	for _, role := range unlikeLogins { // or its first transaction that resets might be refused, on a lent backend
+		s.proxied().As(role, "").With("TimeZone", "UTC").Dial(t).Do(harness.Query("BEGIN"), harness.Query("SELECT 2"), harness.Query("DO 'BEGIN RESET ALL; END'"), harness.Query("COMMIT"))
+	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	all := make([]*unlikeClient, clients)
 	for n := range rounds {

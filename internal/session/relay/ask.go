@@ -46,6 +46,8 @@ const (
 	Apart
 	// Within is like Apart, but in the client's transaction. It takes only SQL, of one statement.
 	Within
+	// Behind is Within, but shares the round trip of the messages that are queued.
+	Behind
 )
 
 // Ahead returns Apart or else Within.
@@ -76,8 +78,11 @@ var errSilent = errors.New("the server has not answered a query of pgcarpool's o
 // Outside a transaction it lifts the client's statement_timeout, waits for no safe snapshot, and is repeated if
 // a late cancel hits it. Inside one it changes no setting, and its failure is that of the transaction.
 func (l *Line) Ask(q Query) ([][]string, error) {
-	if q.Place == Between {
+	switch q.Place {
+	case Between:
 		return l.insist(&q)
+	case Behind:
+		return l.within(q.SQL)
 	}
 	if err := l.CatchUp(); err != nil {
 		return nil, err

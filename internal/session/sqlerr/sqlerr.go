@@ -91,3 +91,10 @@ func Missed() *wire.Error {
 func Unsent() *wire.Error {
 	return wire.Errorf(CodeUnsent, "the backend went away before the statement was sent; nothing has run")
 }
+
+// Lent refuses a statement that could tell that its backend has not logged in as its client did.
+func Lent() *wire.Error {
+	e := wire.Errorf("40001", "pgcarpool has run this transaction on a backend without the session's startup parameters, and this statement may need them")
+	e.Hint = "Run the transaction again. To avoid this, raise max-backends, or make those settings by SET."
+	return e
+}

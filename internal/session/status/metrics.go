@@ -11,6 +11,7 @@ type Metrics struct {
 	logins      int
 	traffic     *traffic
 	Leases      prometheus.Counter
+	Lent        prometheus.Counter
 	Builtin     prometheus.Counter
 	Spoiled     *prometheus.CounterVec
 	owners      *prometheus.CounterVec
@@ -29,6 +30,10 @@ func NewMetrics(reg prometheus.Registerer, logins int) *Metrics {
 		Leases: f.NewCounter(prometheus.CounterOpts{
 			Name: "pgcarpool_session_leases_total",
 			Help: "Backends taken to pass a statement or transaction through.",
+		}),
+		Lent: f.NewCounter(prometheus.CounterOpts{
+			Name: "pgcarpool_session_lent_leases_total",
+			Help: "Leases of a backend that has not logged in with its client's startup parameters.",
 		}),
 		Builtin: f.NewCounter(prometheus.CounterOpts{
 			Name: "pgcarpool_session_local_replies_total",

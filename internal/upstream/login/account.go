@@ -28,6 +28,8 @@ type Accounts struct {
 	effects Effects
 	log     *slog.Logger
 	judge   Judge
+
+	startups int // sets of parameters among the clients of each, in all
 }
 
 // Judge tells which secrets of a login are still valid, where the server asks for none and only the proxy checks them.
@@ -110,6 +112,7 @@ type Account struct {
 	byStartup  map[settings.Startup]int
 	leaving    int // members that have been evicted
 	heldSince  time.Time
+	lending    Lending
 
 	standing     Standing
 	lost         time.Time // when the server last terminated one of the login's backends
@@ -166,7 +169,10 @@ func (a *Account) Join(login backend.Login, told *Told, evict func(), now time.T
 	m := &Member{Defaults: login.Defaults, Told: told, startup: login.Startup, evict: evict}
 	m.place = a.members.PushBack(m)
 	a.byDefaults[m.Defaults]++
-	a.byStartup[m.startup]++
+	if a.byStartup[m.startup]++; a.byStartup[m.startup] == 1 {
+		a.all.startups++
+		a.tendLending(now)
+	}
 	a.all.effects.Step(ledger.Recount{Group: a.group})
 	m.client = a.standing.Join(Client{Secret: login.Secret, ReadOnly: login.Defaults != nil && login.Defaults.ReadOnly()}, now)
 	if a.checked && login.Secret != a.secret {
@@ -182,7 +188,9 @@ func (a *Account) Join(login backend.Login, told *Told, evict func(), now time.T
 func (a *Account) Leave(m *Member) (evicted bool) {
 	a.members.Remove(m.place)
 	countDown(a.byDefaults, m.Defaults)
-	countDown(a.byStartup, m.startup)
+	if countDown(a.byStartup, m.startup); a.byStartup[m.startup] == 0 {
+		a.all.startups--
+	}
 	a.all.effects.Step(ledger.Recount{Group: a.group})
 	if a.standing.Leave(m.client); m.evicted {
 		a.leaving--

@@ -28,6 +28,13 @@ func (p *Pool) account(login backend.Login) *logins.Account {
 	return p.accounts.Open(login, backend.General)
 }
 
+// Lending returns that of a login which has a client.
+func (p *Pool) Lending(login backend.Login) *logins.Lending {
+	p.mu.Lock()
+	defer p.unlock()
+	return p.account(login).Lending()
+}
+
 // SetJudge must be called before clients join.
 func (p *Pool) SetJudge(judge Judge) {
 	p.mu.Lock()

@@ -29,6 +29,8 @@ type Env struct {
 	Watched  *login.Profile   // the latest, which goes stale when the server reloads
 	Startup  settings.Startup // its backends have logged in with this
 	Given    settings.Set     // by Startup
+	Loan     *Loan            // nil if no backend can be lent to it
+	Lent     bool             // its backends are, so Settings has what Startup lacks
 	Spelt    settings.Set     // the application_name of its login
 	Named    settings.Set     // the same as its backends are given it later
 	Settings settings.Set     // what its backends are given, as of the last transaction's end
@@ -61,6 +63,7 @@ func (e *Env) Param(name string) string { return settings.FindParam(e.Params, na
 
 // Set replaces the settings, and all but Parsing of what follows from them and from the reported parameters.
 func (e *Env) Set(values settings.Set) {
+	values = e.withLent(values)
 	e.Settings, e.Valued, e.Shaping = values, values, values
 	for name, value := range values.All() {
 		if value == settings.Unset {

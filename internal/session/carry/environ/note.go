@@ -36,7 +36,8 @@ func covers(d plain.Default, name string) bool {
 
 // IsPristine reports whether RESET ALL would change nothing, nor DISCARD ALL if that is meant.
 func (e *Env) IsPristine(discards bool) bool {
-	return e.Valued == e.Named || !discards && e.Valued.Without(settings.Role).Without(settings.SessionAuthorization) == e.Named
+	first := e.withLent(e.Named)
+	return e.Valued == first || !discards && e.Valued.Without(settings.Role).Without(settings.SessionAuthorization) == first
 }
 
 // Less returns the settings less those that a statement resets for the session, but for application_name.

@@ -24,7 +24,7 @@ import (
 // lookup returns what decides, beside the catalog, what a statement's names stand for.
 func (c *Client) lookup() (in prepared.Lookup) {
 	values := c.Env.Settings
-	in.Path, _ = values.Get(settings.SearchPath)
+	in.Path = c.Env.Path()
 	in.Role, _ = values.Get(settings.Role)
 	in.User, _ = values.Get(settings.SessionAuthorization)
 	if in.Temporary = c.HadTemporary; c.carrier != nil {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"errors"
+
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/gate"
@@ -14,6 +16,9 @@ const (
 	RoutineOfRole     = "InitializeSessionUserId"
 	RoutineOfDatabase = "CheckMyDatabase"
 )
+
+// ErrDiverted tells a request to ask for a lent backend instead.
+var ErrDiverted = errors.New("backends are now lent")
 
 var errOvertaken = wire.Fatalf("57P03", "the database has been replaced or restored since this login began; connect again")
 

@@ -37,7 +37,8 @@ type Request struct {
 	Prefer uint32 // the process ID of a backend, or 0
 	Urgent bool   // it goes before all that are not
 	Fresh  bool   // it wants a new login
-	Gentle bool   // under a connection limit, that takes the place of no client's last backend
+	Loan   Loan
+	Gentle bool // under a connection limit, that takes the place of no client's last backend
 
 	// The ledger only carries these too.
 	Secret   backend.Secret // of a Fresh one
@@ -205,6 +206,18 @@ func (l *Ledger) refuseQueued(reason func(*queue) error) {
 	for _, q := range slices.Backward(l.queues) {
 		for err := reason(q); err != nil && q.requests.Len() > 0; {
 			l.refuse(q.head(), err, Uncounted)
+		}
+	}
+}
+
+func (l *Ledger) divert(g *Group, loan Loan) {
+	for _, q := range slices.Backward(l.queues) {
+		for r := q.head(); r != nil && q.group == g; {
+			next := r.behind
+			if r.Loan == loan {
+				l.refuse(r, ErrDiverted, Uncounted)
+			}
+			r = next
 		}
 	}
 }

@@ -109,6 +109,12 @@ type (
 	Enrol struct{ *Group }
 	// Recount follows the coming or going of a client.
 	Recount struct{ *Group }
+	// Divert refuses its requests that could take such a loan, with ErrDiverted.
+	Divert struct {
+		is
+		Group *Group
+		Loan  Loan
+	}
 	// Stamped says that a login's stamp was asked for at a time, on a backend of the group.
 	Stamped struct {
 		is
@@ -223,6 +229,8 @@ func (l *Ledger) Step(e Event, now time.Time) []Action {
 	case Recount:
 		e.active = now
 		l.recount(e.Group)
+	case Divert:
+		l.divert(e.Group, e.Loan)
 	case Stamped:
 		if e.At.After(e.Group.stamped) {
 			e.Group.stamped = e.At

@@ -1,0 +1,185 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/check"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/reach"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
+	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+)
+
+// On a lent backend a reset would give another value than the client's; see environ.Loan. So only statements run there that
+// are proved to reset nothing unseen, and that proof is confirmed before their answers end, and before they commit.
+
+// profileLogin returns the login and the settings under which to read the profile of a client with some settings.
+func (s *session) profileLogin(values settings.Set) (backend.Login, settings.Set) {
+	login := s.fullLogin()
+	if s.env.Loan != nil && s.lending.Scarce() {
+		login.Startup, values = s.env.Loan.Split(values)
+	}
+	return login, values
+}
+
+// loanFor says whether a request can begin on a lent backend, as far as the definitions are known.
+func (s *session) loanFor(n need, pins bool) pool.Loan {
+	if s.env.Loan == nil || s.env.ResetsName || pins || n.first == nil || n.overtaken || !s.env.Lent && !s.lending.Scarce() && !n.refused {
+		return pool.NoLoan
+	}
+	text, v := s.summaryOf(n.first), s.resolve(n.first, n.params)
+	fits := v.Unread && s.link == nil || !s.env.Loan.Resets(&v.State) && !v.Kinds.Has(plain.TimesStatement) && s.fitsLoan(text, v, s.txn.Deferred())
+	switch {
+	case !fits:
+	case n.class != pool.Session || s.current.Syncs && !s.current.Continues && !text.Opens && !s.txn.Deferred():
+		return pool.LoneLoan
+	case !s.lending.Unfit():
+		return pool.LongerLoan
+	}
+	return pool.NoLoan
+}
+
+// chooseLoan decides whether the next backend is a lent one. Once the server has refused one kind, the login may have some of the other left.
+func (s *session) chooseLoan(n *need, pins bool) {
+	if n.loan = s.loanFor(*n, pins); n.unfit {
+		n.loan = pool.NoLoan
+	}
+	lent := n.loan != pool.NoLoan && s.lending.Lends(n.loan) != n.refused
+	if lent != s.env.Lent {
+		s.setSettings(s.env.SetLent(lent))
+	}
+	if lent || n.refused {
+		n.loan = pool.NoLoan
+	}
+}
+
+// fitsLoan reports whether a text shows no loan, and leaves room to confirm that before it commits.
+func (s *session) fitsLoan(text *classify.Summary, v *plain.Verdict, inBlock bool) bool {
+	staysOpen := (text.Opens || inBlock) && !text.Has(classify.Commit, classify.Rollback)
+	return !s.env.Loan.Shows(v) && (staysOpen || !mayRunCode(text, v.Kinds) || commitsAtSync(text) && (s.link == nil || !s.link.work.mixed))
+}
+
+func mayRunCode(text *classify.Summary, kinds plain.Kinds) bool {
+	return text.Runs || text.Analysed || text.Has(classify.Copy, classify.Execute) || kinds.Has(plain.RunsCode|plain.Writes|plain.Definitions|plain.Temporary)
+}
+
+// refusesLoan fails a statement that must not run on a lent backend, if it is on one.
+func (s *session) refusesLoan(text *classify.Summary, v *plain.Verdict) bool {
+	l, loan := s.link, s.env.Loan
+	if loan == nil || !s.env.Lent && s.lending.Unfit() {
+		return false
+	}
+	fits := s.fitsLoan(text, v, s.inBlock())
+	if loan.Resets(&v.State) {
+		fits = fits && !l.work.mixed && loan.MayRestore(text, v, l.work.reach.Runs || !s.inBlock()) && (!text.Has(classify.DiscardAll) || s.holds != 0)
+	}
+	if !fits && !v.Unread && (l.Bound || v.Kinds.Has(plain.RunsCode) && text.Plannable && text.Count == 1) { // such code is likely to come in a transaction too
+		s.lending.NoteUnfit()
+	}
+	if !fits && s.env.Lent {
+		l.Fail(sqlerr.Lent())
+	}
+	return !fits && s.env.Lent
+}
+
+// noteLentRun takes a text that is about to run, and its resets. It is nil for a FunctionCall, or an unknown portal.
+func (s *session) noteLentRun(text *classify.Summary) {
+	if w := &s.link.work; s.env.Lent {
+		resumes := text != nil && (w.reach.Runs || mayRunCode(text, w.reach.Kinds)) && !endsTransaction(text) && !text.Early // as FETCH does
+		w.unvetted = w.unvetted || text == nil || mayRunCode(text, 0) || resumes
+		w.lentResets, w.admittedResets = w.admittedResets, nil
+	}
+}
+
+// restoreLent completes the resets of the statement that has just run. within says that its pipeline goes on.
+func (s *session) restoreLent(within bool) error {
+	l := s.link
+	resets := l.work.lentResets
+	if l.work.lentResets = nil; len(resets) == 0 || !within && (s.txn.Failed() || s.txn.Idle() && l.work.failed) {
+		return nil
+	}
+	restore := func() {
+		for _, sql := range s.env.Loan.RestoringSQL(resets) {
+			l.Run(sql)
+		}
+	}
+	if within {
+		restore()
+		return nil
+	}
+	_, err := l.Ask(relay.Query{Queue: restore})
+	return err
+}
+
+// vetLent confirms the proofs of what has run on a lent backend, and returns the error for the client if they do not hold.
+// ask runs a query in its transaction.
+func (s *session) vetLent(ask func(sql string) ([][]string, error)) (*wire.Error, error) {
+	l := s.link
+	l.work.unvetted = false
+	rows, err := ask(check.PeekSQL)
+	if err != nil || l.check.HoldsSoFar(rows, s.catalog.Database) {
+		return nil, err
+	}
+	verdicts := l.work.reach.ToRefresh()
+	changed, err := s.catalog.Refresh(s.asideFor(s.m.pool.Patience(pool.Lookup)), plain.Now(), verdicts)
+	if s.signals.Cancelled() {
+		return sqlerr.Cancelled(), nil
+	}
+	unspelt := func(v *plain.Verdict) bool {
+		return s.env.Loan.Shows(v) || s.env.Loan.Resets(&v.State) && reach.RestsOnDefinitions(v)
+	}
+	if err != nil || l.work.reach.IsFull() || slices.ContainsFunc(verdicts, unspelt) {
+		return sqlerr.Lent(), nil
+	} else if !changed {
+		return nil, nil
+	}
+	if rows, err = ask(s.env.Loan.LostSQL()); len(rows) > 0 { // it has run a third version
+		return sqlerr.Lent(), nil
+	}
+	return nil, err
+}
+
+// vetLentWithin is for a request that has yet to end.
+func (s *session) vetLentWithin() error {
+	l := s.link
+	if !l.work.unvetted {
+		return nil
+	}
+	refusal, err := s.vetLent(func(sql string) ([][]string, error) { return l.Ask(relay.Query{SQL: sql, Place: relay.Behind}) })
+	if refusal != nil {
+		l.Fail(refusal)
+		return l.CatchUp()
+	}
+	return cmp.Or(err, l.Hear())
+}
+
+// vetLentInBlock is for one that has left a block open.
+func (s *session) vetLentInBlock() error {
+	l := s.link
+	if s.txn.Idle() {
+		return nil
+	}
+	var refusal *wire.Error
+	err := s.restoreLent(false)
+	if err == nil && l.work.unvetted && s.txn.Open() {
+		refusal, err = s.vetLent(func(sql string) ([][]string, error) {
+			return l.Ask(relay.Query{Queue: func() { l.Run(sql) }})
+		})
+	}
+	if sqlerr.IsRefusal(err) { // which has failed the block
+		s.out, l.work.failed = sqlerr.From(err).Append(s.out), true
+		return nil
+	} else if refusal == nil {
+		return err
+	}
+	s.lending.NoteUnfit()
+	l.Fail(refusal)
+	l.Sync(relay.Hidden())
+	return l.Exchange()
+}

@@ -1,0 +1,49 @@
+# Lending a backend to a client with other startup parameters
+
+## The problem
+
+A backend served only clients with [its own startup parameters](startup-options.md), since `RESET` returns to those. With more busy sets than backends, each statement that passed through [cost a login](turns.md).
+250 tenants with a path at login made 1,252 logins in 10 s, and 48 nodes with three zones had a p99 of seconds.
+
+Nothing changes what a reset gives on a live connection: we read `guc.c` for a way, and SQL reaches none. Nor can a reset be made to fail. So a lent backend must never run one unseen.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Always give the zone by `SET` | The first trial. It ended the collapse, and stored wrong times after a `RESET` |
+| Lend only to statements that are proved to reset nothing | Not enough. A proof is of the definitions that the node last read, so the first call after a migration runs the new code under the old proof |
+| Test the values behind each statement | Misses code that resets, reads and puts the value back |
+| A check that raises an error in the server if the backend has read any definition | No round trip, but each `ANALYZE` would abort clients' transactions |
+| **Confirm the proof behind each statement, and hold the commit until then** | Chosen. One more round trip for each statement, and only on lent backends |
+| Lend only to single statements | Refuses nothing, but transactions alone still evict each other |
+
+## The design
+
+While it is lent backends, a session has its parameters among its settings, as if it had set them. So carrying them, plans, prepared statements and flushes need nothing new. It goes back and forth between two leases.
+Only a list of settings is lent. A login's profile is read in the same way, which had cost a login for each set.
+
+| What the client sends | As a transaction's first statement | Later in a lent transaction |
+|---|---|---|
+| A proved statement that resets nothing | Lent | Runs |
+| `RESET`, `RESET ALL`, `SET .. TO DEFAULT` | Its own kind of backend | Runs, and the node sets the client's value behind it |
+| A reset in code or by `set_config`, unproved code, `pg_settings`, a deferred trigger, a text with its own commit | Its own kind | 40001 before it runs |
+| Code that has been replaced by such | 40001 before its commit | The same |
+
+The confirmation is the usual check, sent inside the transaction. If the backend has read any definition, the versions are read on another backend. If one has changed, the statement is proved again,
+and the settings' sources are read too, in case it has run a third version. What is left is code that is defined and replaced again while one statement runs, and that also puts the value back:
+[a definition that comes and goes](what-the-server-does-not-show.md). A deferred trigger runs behind any confirmation, and `SET CONSTRAINTS` would change the order of nested ones, so it is not lent to.
+
+## When to lend
+
+A refusal is an error that a direct client does not get, so it must be rare.
+
+- Nothing is lent unless a role's clients have several sets, and the node has under four backends for each set.
+- Single statements are lent to after three logins that lending would have spared. Longer transactions are only after three evictions.
+  The first form counted any login for both. The seeded comparison of unlike clients then met refusals on a node that had room.
+- One statement that would have been refused, on any kind of backend, ends the lending to that role's transactions. So a role meets the error once on a node, and a node that has run for a while mostly knows.
+
+## The gain
+
+`carpoolbench tenancy --small`, on four busy cores for everything. With 250 tenants and the path at login, logins in 10 s fell from 1,252 to 39.
+That made the load equal to one whose tenants `SET` their path: a flush for each tenant then held both at a tenth of the direct rate or less.

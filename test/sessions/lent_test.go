@@ -1,0 +1,186 @@
+package sessions
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/pgcarpool/pgcarpool/test/harness"
+)
+
+const lentSchema = `CREATE FUNCTION public.mine() RETURNS text LANGUAGE sql STABLE AS $$ SELECT concat_ws(' ', current_setting('TimeZone'),
+  current_setting('DateStyle'), current_setting('search_path'), current_setting('work_mem'), current_setting('app.tenant', true)) $$;
+CREATE FUNCTION public.resets() RETURNS text LANGUAGE plpgsql AS 'BEGIN RESET ALL; RETURN public.mine(); END';
+CREATE FUNCTION public.later() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN public.mine(); END';
+CREATE FUNCTION public.note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.seen VALUES (public.later()); RETURN NULL; END';
+CREATE TABLE public.seen (settings text)`
+
+// tenants is more sets of startup parameters than the node has backends.
+type tenants struct {
+	*stage
+	clients []pair
+}
+
+func newTenants(t *testing.T, pg *harness.Postgres) tenants {
+	s := tenants{stage: quietStage(t, pg, fewBackends...)}
+	setup := lentSchema
+	zones, styles := []string{"Asia/Tokyo", "america/new_york", "UTC"}, []string{"ISO", "SQL, DMY", "German"}
+	var logins []func(harness.Target) harness.Target
+	for i := range 12 {
+		setup += fmt.Sprintf("; CREATE SCHEMA t%d; CREATE TABLE t%[1]d.notes (n int CHECK (n > 0), at timestamptz, tenant int DEFAULT %[1]d)", i)
+		options := fmt.Sprintf("-c search_path=t%d,public -c work_mem=%dMB", i, 5+i%2) + []string{"", " -c app.tenant=acme", " -c app.tenant=zenith"}[i/4]
+		logins = append(logins, func(db harness.Target) harness.Target {
+			return db.With("options", options).With("TimeZone", zones[i%3]).With("DateStyle", styles[i%2+i/11])
+		})
+	}
+	for _, db := range []harness.Target{s.direct, s.behind} {
+		db.As(pg.Admin().User, "").Exec(t, "GRANT CREATE ON DATABASE "+db.Database+" TO app")
+		db.Exec(t, setup)
+	}
+	for _, login := range logins {
+		s.clients = append(s.clients, s.connect(t, login))
+	}
+	harness.Eventually(t, "backends to be lent", func() bool {
+		before := s.lent(t)
+		for _, c := range s.clients {
+			s.both(t, c, harness.Query("SELECT mine()"), harness.Query("BEGIN"), harness.Query("SELECT mine()"), harness.Query("COMMIT"))
+		}
+		return s.lent(t)-before >= 2*len(s.clients)
+	})
+	return s
+}
+
+func (s tenants) lent(t *testing.T) int { return s.gauge(t, "pgcarpool_session_lent_leases_total") }
+
+func (s tenants) both(t *testing.T, c pair, steps ...harness.Step) {
+	t.Helper()
+	for _, step := range steps {
+		s.same(t, step, c.direct.Do(step), c.proxied.Do(step))
+	}
+}
+
+// Any of these may begin a transaction. In a block that has begun on a lent backend, only the first list is sure to run.
+var (
+	lendable = []string{
+		"SELECT mine()", "SHOW TimeZone", "INSERT INTO notes VALUES (1, '2020-02-03 04:05') RETURNING *", "INSERT INTO notes VALUES (0, '01/02/03')",
+		"SELECT count(*), max(at), max(tenant) FROM notes", "SET TIME ZONE 'Europe/Oslo'", "SET LOCAL search_path = t0, public", "SET app.tenant = 'other'",
+		"SET DateStyle = 'YMD'", "SELECT set_config('work_mem', '9MB', false)", "RESET TimeZone", "SET TIME ZONE LOCAL", "SET LOCAL work_mem TO DEFAULT",
+		"RESET app.tenant", "RESET ALL", "SET search_path TO DEFAULT", "SELECT later()",
+	}
+	unlendable = []string{
+		"SELECT resets()", "SELECT set_config('search_path', NULL, false)", "SELECT set_config('TimeZone', nullif('', ''), true)",
+		"SET DateStyle = 'default'", "RESET ALL; SELECT mine()", "SELECT reset_val FROM pg_settings WHERE name = 'TimeZone'",
+		"DO 'BEGIN RESET search_path; INSERT INTO notes VALUES (2); END'",
+	}
+)
+
+func TestLentBackendsAnswerAsDirectOnes(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		s, random := newTenants(t, pg), rand.New(rand.NewPCG(1, 2))
+		draw := func(from []string) harness.Step {
+			sql := from[random.IntN(len(from))]
+			if random.IntN(2) == 0 && sql != "RESET ALL; SELECT mine()" {
+				return harness.Extended(sql)
+			}
+			return harness.Query(sql)
+		}
+		for range 150 {
+			c := s.clients[random.IntN(len(s.clients))]
+			switch random.IntN(8) {
+			case 0:
+				s.both(t, c, draw(append(unlendable[1:], "DISCARD ALL"))) // the first would end the lending to blocks
+			case 1, 2:
+				s.both(t, c, draw(lendable))
+			default:
+				s.both(t, c, harness.Query("BEGIN"), harness.Query("SELECT mine()"), draw(lendable), draw(lendable), harness.Extended("SELECT mine()"), draw([]string{"COMMIT", "ROLLBACK"}))
+			}
+			s.both(t, c, harness.Query("SELECT mine()"))
+		}
+
+		before := s.proxy.Metrics(t)
+		for range 5 {
+			for _, c := range s.clients {
+				s.both(t, c, harness.Query("BEGIN"), harness.Query("SELECT count(*) FROM notes"), harness.Query("COMMIT"))
+			}
+		}
+		if logins := s.proxy.Metrics(t).Since(before).Sum("pgcarpool_backend_dials_total"); logins > float64(len(s.clients)) {
+			t.Errorf("60 transactions took %v logins", logins)
+		}
+
+		// The first block that needs its own backend too late is refused. From then on all get one.
+		for i, sql := range unlendable {
+			c := s.clients[i]
+			s.both(t, c, harness.Query("BEGIN"), harness.Query("SELECT mine()"))
+			if direct, proxied := c.direct.Query(sql), c.proxied.Query(sql); i > 0 || proxied.Code() != "40001" {
+				s.same(t, sql, direct, proxied)
+			}
+			s.both(t, c, harness.Query("ROLLBACK"), harness.Query("SELECT mine()"))
+		}
+	})
+}
+
+// Code that the node has proved is replaced behind its back by code that resets, and puts the values back.
+func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		s := newTenants(t, pg)
+		s.behind.Exec(t, "CREATE TRIGGER note AFTER UPDATE ON t1.notes EXECUTE FUNCTION note()",
+			"CREATE CONSTRAINT TRIGGER note AFTER INSERT ON t2.notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()")
+		define := func(body string) {
+			s.behind.Exec(t, "CREATE OR REPLACE FUNCTION later() RETURNS text LANGUAGE plpgsql AS $$ DECLARE zone text := current_setting('TimeZone'); seen text; BEGIN "+body+" END $$")
+		}
+		undone, store := 0, "INSERT INTO seen VALUES (later()) RETURNING *"
+		for _, try := range []struct {
+			client int
+			steps  []harness.Step
+		}{
+			{0, []harness.Step{harness.Query("BEGIN"), harness.Query("SELECT 2"), harness.Extended(store), harness.Query("COMMIT")}},
+			{0, []harness.Step{harness.Query("SELECT later()")}},
+			{0, []harness.Step{harness.Extended(store)}},
+			{1, []harness.Step{harness.Query("UPDATE notes SET n = n + 1")}},
+			{2, []harness.Step{harness.Query("INSERT INTO notes SELECT 1")}},
+		} {
+			c := s.clients[try.client].proxied
+			want := c.MustQuery(t, "SELECT mine()")[0]
+			define("RETURN public.mine();")
+			for range 3 {
+				c.Do(try.steps...)
+			}
+			define("RESET TimeZone; seen := public.mine(); PERFORM set_config('TimeZone', zone, false); RETURN seen;")
+			for again := range 2 {
+				replies := c.Do(try.steps...)
+				undone += len(replies.Lines("ErrorResponse"))
+				wrong := slices.ContainsFunc(replies.Rows(), func(row string) bool { return row != "2" && row != want })
+				if code := replies.Code(); code == "" && wrong || code != "" && (code != "40001" || again > 0) {
+					t.Errorf("%v, where the settings are %s:\n%v", try.steps, want, replies)
+				}
+			}
+			if stored := s.behind.Rows(t, "WITH gone AS (DELETE FROM seen RETURNING *) SELECT DISTINCT * FROM gone"); len(stored) > 0 && !slices.Equal(stored, []string{want}) {
+				t.Errorf("%v has stored %q, where the settings are %s", try.steps, stored, want)
+			}
+		}
+		if undone == 0 {
+			t.Error("no statement has met the new code on a lent backend")
+		}
+	})
+}
+
+func TestBadStartupParameterIsRefusedWhileBackendsAreLent(t *testing.T) {
+	t.Parallel()
+	s := newTenants(t, harness.Newest(t))
+	for name, value := range map[string]string{"TimeZone": "Nowhere", "options": "-c work_mem=much", "DateStyle": "odd"} {
+		refusal := func(db harness.Target) string {
+			_, err := pgconn.Connect(t.Context(), db.With(name, value).URL())
+			e, _ := errors.AsType[*pgconn.PgError](err)
+			return fmt.Sprint(e)
+		}
+		if direct, proxied := refusal(s.direct), refusal(s.proxied); direct != proxied {
+			t.Errorf("%s: %v, and directly %v", name, proxied, direct)
+		}
+	}
+}
