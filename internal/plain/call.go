@@ -58,6 +58,9 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 		w.behave(w.where, conduct{kinds: unseenWork})
 		return
 	}
+	if under&deferring != 0 {
+		w.Kinds |= RunsLate
+	}
 	defer w.noteCode(f, t)()
 	var caller *function
 	if k := w.work; k != nil {
