@@ -2,7 +2,7 @@ version: "2"
 
 run:
   allow-serial-runners: true
-  build-tags: [drivers, packaging]
+  build-tags: [drivers, packaging, patroni]
 
 issues:
   max-issues-per-linter: 0

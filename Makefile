@@ -9,7 +9,7 @@ PACKAGE_VERSION = $(shell echo '$(VERSION)' | sed -E 's/^v//; s/-([0-9]+)-g/+\1.
 # An archive has the manual alone, so its links to the journal and the code become text.
 UNLINK_SOURCE = sed -E -z -i 's,\[([^][]*)\]\((\.\./)?((journal|cmd|internal|scripts|test|\.ci)/[^)]*)\),\1 (in the source: `\3`),g'
 
-.PHONY: build demo soak test test-long test-versions test-race race-units race-campaign test-drivers test-packaging test-known lint dist clean
+.PHONY: build demo soak test test-long test-versions test-race race-units race-campaign test-drivers test-packaging test-patroni test-known lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/ ./cmd/...
@@ -61,12 +61,16 @@ test-packaging: $(NFPM)
 	go mod download
 	scripts/with-postgres go test -tags packaging -count=1 ./test/packaging
 
+# Needs root, patroni, etcd, ip and nsenter. It takes minutes, most of them Patroni's ttl, so CI leaves it out.
+test-patroni:
+	scripts/with-postgres go test -tags patroni -count=1 -timeout=30m -v ./test/patroni $(PATRONI_FLAGS)
+
 # Runs the cases of fixed and open bugs. Needs what test-packaging does, and Debian's python3 with psycopg 2 and 3 and asyncpg.
 test-known: build
 	test/known/run $(KNOWN_FLAGS)
 
 lint:
-	go vet -tags drivers,packaging ./...
+	go vet -tags drivers,packaging,patroni ./...
 	$(GOLANGCI_LINT) run
 
 $(NFPM):

@@ -7,7 +7,14 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: The node is down or paused, or can get no backend. /readyz says which.
+          summary: The node is down or paused, or can get no backend for writes. /readyz/UPSTREAM says which.
+
+      - alert: PgcarpoolUpstreamNotReady
+        expr: pgcarpool_upstream_ready == 0 and on (job, instance) pgcarpool_ready == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Writes go on, but no standby answers, or all are further behind than max-lag.
 
       - alert: PgcarpoolUncertainInserts
         expr: increase(pgcarpool_sessions_broken_total{reason="uncertain"}[5m]) > 0

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/pgcarpool/pgcarpool/internal/front/memory"
 	"github.com/pgcarpool/pgcarpool/internal/front/replication"
@@ -13,6 +14,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session"
 	"github.com/pgcarpool/pgcarpool/internal/session/notify"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/orders"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
@@ -26,6 +28,7 @@ type upstream struct {
 	name     string
 	hosts    *primary.Upstream
 	pool     *pool.Pool
+	orders   *orders.Follower
 	barrier  *barrier.Barrier
 	engine   *merge.Engine
 	hub      *notify.Hub
@@ -51,8 +54,14 @@ func (n *node) newUpstream(cfg *config.Config, among int, inherited map[string]l
 	}
 	u.recall(inherited)
 	u.hosts.SetHerald(n.herald(u.name))
+	u.orders = orders.NewFollower(u.hosts, u.log)
 	if u.pool, err = pool.New(cfg.Pool, u.hosts, u.metrics, u.log); err != nil {
 		return nil, err
+	}
+	if u.orders.Steer(u.pool); cfg.Backend.Standby {
+		promauto.With(u.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "pgcarpool_standby_lag_seconds", Help: "How long ago the primary's log passed what the standby in use has replayed.",
+		}, func() float64 { return u.hosts.Lag().Seconds() })
 	}
 	u.pool.Introduce(n.cancels, cfg.Advertised())
 	n.cancels.Consult(u.pool.Node())

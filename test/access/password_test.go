@@ -102,7 +102,7 @@ func TestConsoleForgetsOnlyThePasswordThatTheNodeWasRefused(t *testing.T) {
 			expectLogin(t, "before", console.As("carpool", "first"), "ok")
 			s.exec(t, change("second"))
 			rotate("second")
-			inOutage(map[string]string{"first": "57P03", "second": "57P03"})
+			inOutage(map[string]string{"first": "57P03", "second": "ok"})
 
 			s.exec(t, change("third"))
 			expectLogin(t, "the new one, ahead of the node", console.As("carpool", "third"), "ok")

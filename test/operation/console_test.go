@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
@@ -86,7 +87,8 @@ func TestShowClientsPoolsAndPins(t *testing.T) {
 
 func TestEveryListedCommandRunsInPsqlAndIsDocumented(t *testing.T) {
 	t.Parallel()
-	s, manual := newSite(t), readFile(t, "../../docs/monitoring.md")
+	own := harness.StartPostgres(t, localpg.Options{Settings: unsynced}) // an order would reach all nodes of the shared server
+	s, manual := siteOn(t, own), readFile(t, "../../docs/monitoring.md")
 	victim := s.proxied.Dial(t)
 	commands := s.show(t, "HELP", "command")
 	if len(commands) == 0 {

@@ -11,7 +11,7 @@ import (
 )
 
 // withStandbys returns a node at which the name "replica" leads to two standbys, by their addresses.
-func withStandbys(t *testing.T, install localpg.Install) (proxy *harness.Proxy, replica harness.Target, standbys map[string]*localpg.Server) {
+func withStandbys(t *testing.T, install localpg.Install, args ...string) (proxy *harness.Proxy, replica harness.Target, standbys map[string]*localpg.Server) {
 	t.Helper()
 	pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"fsync": "off"}})
 	pg.Admin().Exec(t, createEvents, insertEvent, "CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END'")
@@ -24,8 +24,8 @@ func withStandbys(t *testing.T, install localpg.Install) (proxy *harness.Proxy, 
 		t.Cleanup(func() { harness.Must(t, standby.Stop()) })
 		standbys[standby.Addr], hosts = standby, append(hosts, standby.Addr)
 	}
-	proxy = harness.StartProxy(t, pg.URL, "--config", tempFile(t, fmt.Sprintf(
-		"[upstreams.reads]\nupstream = 'postgres://postgres@%s,%s/postgres'\nstandby = true\ndatabases = 'replica=postgres'", pg.Addr, strings.Join(hosts, ","))))
+	proxy = harness.StartProxy(t, pg.URL, append(args, "--config", tempFile(t, fmt.Sprintf(
+		"[upstreams.reads]\nupstream = 'postgres://postgres@%s,%s/postgres'\nstandby = true\ndatabases = 'replica=postgres'", pg.Addr, strings.Join(hosts, ","))))...)
 	awaitStatus(t, proxy, "/readyz/reads", http.StatusOK)
 	awaitStatus(t, proxy, "/readyz/default", http.StatusOK)
 	return proxy, into(pg.Admin().Via(proxy.Addr), "replica"), standbys
@@ -104,4 +104,43 @@ func TestReplayedDefinitionLeaksNothingOnAStandby(t *testing.T) {
 		wantRows(t, bystander.MustQuery(t, "SELECT current_setting('work_mem')"), "4MB")
 		wantRows(t, caller.MustQuery(t, "SELECT current_setting('work_mem')"), "7MB")
 	})
+}
+
+func TestNodesSpreadOverTheStandbysThatKeepUp(t *testing.T) {
+	t.Parallel()
+	first, replica, standbys := withStandbys(t, harness.Installs(t)[0], "--max-lag=5s")
+	second := harness.NewProxy(t, first.Args[2], first.Args[7:]...)
+	second.Start(t)
+	second.AwaitReady(t)
+	awaitStatus(t, second, "/readyz/reads", http.StatusOK)
+	reader, keepsUp := replica.Dial(t), replica.Via(second.Addr).Value(t, serversAddress)
+	lags := standbys[reader.MustQuery(t, serversAddress)[0]]
+	if lags.Addr == keepsUp {
+		t.Fatal("both nodes use one standby")
+	}
+
+	harness.Must(t, lags.Exec(t.Context(), "SELECT pg_wal_replay_pause()"))
+	into(replica, "postgres").Exec(t, insertEvent)
+	harness.Eventually(t, "the metric to show the lag", func() bool { return first.Metrics(t).Sum("pgcarpool_standby_lag_seconds") > 1 })
+	first.AwaitLog(t, "address="+keepsUp)
+	awaitStatus(t, first, "/readyz/reads", http.StatusOK)
+	wantRows(t, replica.Rows(t, "SELECT count(*) FROM events"), "2")
+	if got := reader.Query("TABLE events"); !got.Failed() {
+		t.Errorf("a client of the standby that lags got:\n%s", got)
+	}
+
+	harness.Must(t, standbys[keepsUp].Shutdown())
+	awaitCause(t, first, "/readyz/reads", "max-lag")
+	harness.Must(t, lags.Exec(t.Context(), "SELECT pg_wal_replay_resume()"))
+	awaitStatus(t, first, "/readyz/reads", http.StatusOK)
+}
+
+func TestMetricShowsThatWritesAreDownWhileAStandbyAnswers(t *testing.T) {
+	t.Parallel()
+	proxy, replica, _ := withStandbys(t, harness.Installs(t)[0])
+	consoleOf(proxy, "postgres", "").Dial(t).MustQuery(t, "PAUSE ALL NODES")
+	if m := proxy.Metrics(t); m.Sum("pgcarpool_ready") != 0 || !proxy.Ready() {
+		t.Error("/readyz must keep the node in service, and pgcarpool_ready must be 0")
+	}
+	wantRows(t, replica.Rows(t, "SELECT count(*) FROM events"), "1")
 }

@@ -17,6 +17,9 @@ tests:
 
       - {series: 'up{job="pgcarpool",instance="dead"}', values: 0x120}
       - {series: 'pgcarpool_ready{instance="paused"}', values: 0x120}
+      - {series: 'pgcarpool_upstream_ready{instance="paused",upstream="default"}', values: 0x120}
+      - {series: 'pgcarpool_ready{instance="no-standby"}', values: 1x120}
+      - {series: 'pgcarpool_upstream_ready{instance="no-standby",upstream="reads"}', values: 0x120}
       - {series: 'pgcarpool_inserts_total{instance="unsure",outcome="uncertain"}', values: 0x110 1x9}
       - {series: 'pgcarpool_sessions_broken_total{instance="unsure-alone",reason="uncertain"}', values: 0x110 1x9}
       - {series: 'pgcarpool_connections_refused_total{instance="full",reason="max_clients"}', values: 0+1x120}
@@ -36,6 +39,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="PgcarpoolNotReady",instance="dead"}', value: 1}
           - {labels: '{alertname="PgcarpoolNotReady",instance="paused"}', value: 1}
+          - {labels: '{alertname="PgcarpoolUpstreamNotReady",instance="no-standby"}', value: 1}
           - {labels: '{alertname="PgcarpoolUncertainInserts",instance="unsure"}', value: 1}
           - {labels: '{alertname="PgcarpoolUncertainInserts",instance="unsure-alone"}', value: 1}
           - {labels: '{alertname="PgcarpoolRefusingClients",instance="full"}', value: 1}

@@ -65,9 +65,9 @@ func render(t *testing.T, values map[string]string) map[string]object {
 	harness.Must(t, err)
 	file := filepath.Join(t.TempDir(), "values.yaml")
 	harness.Must(t, os.WriteFile(file, text, 0o600))
-	run(t, ".", "helm", "lint", "--strict", chart, "--values", file)
+	harness.Run(t, ".", "helm", "lint", "--strict", chart, "--values", file)
 	objects := map[string]object{}
-	for decoder := yaml.NewDecoder(strings.NewReader(run(t, ".", "helm", "template", "proxy", chart, "--values", file))); ; {
+	for decoder := yaml.NewDecoder(strings.NewReader(harness.Run(t, ".", "helm", "template", "proxy", chart, "--values", file))); ; {
 		var next struct {
 			Kind     string
 			Metadata struct{ Name string }
@@ -84,10 +84,10 @@ func render(t *testing.T, values map[string]string) map[string]object {
 // The test does what the kubelet would: it mounts the files, fills in the pod's address and asks the probes.
 func TestChartStartsANode(t *testing.T) {
 	db, keys := harness.Newest(t).NewDatabase(t, "CREATE TABLE t (a int)"), t.TempDir()
-	run(t, keys, "openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=node", "-out", "cert", "-keyout", "key")
+	harness.Run(t, keys, "openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=node", "-out", "cert", "-keyout", "key")
 	objects := render(t, map[string]string{"image": "pgcarpool:1", "upstream": db.URL() + `&application_name="a"`, "tlsSecret": "keys"})
 	objects["Secret/pgcarpool"] = object{Data: map[string]string{"password": "secret"}}
-	objects["Secret/keys"] = object{Data: map[string]string{"tls.crt": run(t, keys, "cat", "cert"), "tls.key": run(t, keys, "cat", "key")}}
+	objects["Secret/keys"] = object{Data: map[string]string{"tls.crt": harness.Run(t, keys, "cat", "cert"), "tls.key": harness.Run(t, keys, "cat", "key")}}
 	pod := objects["Deployment/proxy"].Spec.Template.Spec
 	proxy := pod.Containers[0]
 
@@ -123,7 +123,7 @@ func TestChartStartsANode(t *testing.T) {
 			t.Errorf("%s got %s", probe.HTTPGet.Path, response.Status)
 		}
 	}
-	run(t, ".", "psql", strings.Replace(db.Via(node.Addr).URL(), "sslmode=disable", "sslmode=require", 1), "-c", "INSERT INTO t VALUES (1)")
+	harness.Run(t, ".", "psql", strings.Replace(db.Via(node.Addr).URL(), "sslmode=disable", "sslmode=require", 1), "-c", "INSERT INTO t VALUES (1)")
 }
 
 func TestChartNamesAValueThatIsMissing(t *testing.T) {

@@ -59,7 +59,7 @@ func startEdited(t *testing.T, edits []string, flags ...string) *balanced {
 	harness.Must(t, err)
 	t.Cleanup(b.relay.Close)
 
-	run(t, ".", "nft", "-f", "../../packaging/haproxy.nft")
+	harness.Run(t, ".", "nft", "-f", "../../packaging/haproxy.nft")
 	b.front = b.direct.Via("127.0.0.1:5432")
 	replace := append([]string{"maxconn 9000", "maxconn 400"}, edits...)
 	var peers []string
@@ -168,7 +168,7 @@ func TestDeathDuringACommit(t *testing.T) {
 	}
 	t.Run("would be a duplicate without the nftables rule", func(t *testing.T) {
 		b := startBalanced(t)
-		run(t, ".", "nft", "delete table inet pgcarpool")
+		harness.Run(t, ".", "nft", "delete table inet pgcarpool")
 		if stored, err := b.insertAndKill(t, killNode); stored != "2" || err != nil {
 			t.Errorf("%s rows are stored, and the client got error %v", stored, err)
 		}
@@ -178,10 +178,10 @@ func TestDeathDuringACommit(t *testing.T) {
 // The link is slow, so HAProxy has not sent all of the reply when it closes, and the close travels with data.
 func TestDeathWithinALongReplyIsAReset(t *testing.T) {
 	b := startBalanced(t)
-	run(t, ".", "ip", "link", "set", "lo", "mtu", "1500")
-	run(t, ".", "tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", "100mbit", "burst", "16k", "latency", "50ms")
-	defer run(t, ".", "ip", "link", "set", "lo", "mtu", "65536")
-	defer run(t, ".", "tc", "qdisc", "del", "dev", "lo", "root")
+	harness.Run(t, ".", "ip", "link", "set", "lo", "mtu", "1500")
+	harness.Run(t, ".", "tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", "100mbit", "burst", "16k", "latency", "50ms")
+	defer harness.Run(t, ".", "ip", "link", "set", "lo", "mtu", "65536")
+	defer harness.Run(t, ".", "tc", "qdisc", "del", "dev", "lo", "root")
 	for try := range 8 {
 		b.awaitLogin(t)
 		client := b.front.Dial(t)
@@ -253,7 +253,7 @@ func cancelInOrder(t *testing.T, client *harness.Client, addr string, asksForTLS
 // libpq reports a cancel as failed unless its TLS ends in order.
 func TestEncryptedCancelEndsInOrder(t *testing.T) {
 	dir := t.TempDir()
-	run(t, dir, "openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=node", "-out", "cert", "-keyout", "key")
+	harness.Run(t, dir, "openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=node", "-out", "cert", "-keyout", "key")
 	b := startEdited(t, nil, "--tls-cert", filepath.Join(dir, "cert"), "--tls-key", filepath.Join(dir, "key"))
 	client := b.front.Dial(t)
 	request, err := (&pgproto3.CancelRequest{ProcessID: client.PID, SecretKey: client.Secret}).Encode(nil)

@@ -16,11 +16,11 @@ func TestGoInstallGivesAVersionedBinary(t *testing.T) {
 	const module, tag = "github.com/pgcarpool/pgcarpool", "v0.99.0"
 	dir := t.TempDir()
 	origin := filepath.Join(dir, "origin.git")
-	cache := strings.TrimSpace(run(t, ".", "go", "env", "GOMODCACHE"))
+	cache := strings.TrimSpace(harness.Run(t, ".", "go", "env", "GOMODCACHE"))
 	gitConfig := "[user]\nname = test\nemail = test@example.com\n[url \"file://" + origin + "\"]\ninsteadOf = https://" + module + "\n"
 	harness.Must(t, os.WriteFile(filepath.Join(dir, "gitconfig"), []byte(gitConfig), 0o600))
 	in := func(where string, command ...string) string {
-		return run(t, where, "env", append([]string{
+		return harness.Run(t, where, "env", append([]string{
 			"GIT_CONFIG_GLOBAL=" + dir + "/gitconfig", "GOPROXY=file://" + cache + "/cache/download", "GONOPROXY=" + module, "GOSUMDB=off",
 			"GOMODCACHE=" + dir + "/modules", "GOFLAGS=-modcacherw -trimpath", "GOBIN=" + dir, "CGO_ENABLED=0",
 		}, command...)...)
@@ -34,10 +34,10 @@ func TestGoInstallGivesAVersionedBinary(t *testing.T) {
 	in(dir, "git", "clone", origin, "clone")
 	in(dir+"/clone", "go", "build", "./cmd/pgcarpool")
 	for _, binary := range []string{"./pgcarpool", "clone/pgcarpool"} {
-		if got := run(t, dir, binary, "--version"); got != "pgcarpool "+tag+"\n" {
+		if got := harness.Run(t, dir, binary, "--version"); got != "pgcarpool "+tag+"\n" {
 			t.Errorf("%s --version printed %q", binary, got)
 		}
 	}
 	db := harness.Newest(t).NewDatabase(t, "CREATE TABLE t (a int)")
-	run(t, dir, "./pgcarpool", "explain", "--upstream", db.URL(), "INSERT INTO t VALUES ($1)")
+	harness.Run(t, dir, "./pgcarpool", "explain", "--upstream", db.URL(), "INSERT INTO t VALUES ($1)")
 }

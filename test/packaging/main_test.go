@@ -3,44 +3,9 @@
 package packaging
 
 import (
-	"log"
-	"os"
-	"os/exec"
-	"syscall"
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-// isolatedEnv is set for the copy of the tests that has its own network.
-const isolatedEnv = "PACKAGING_TEST_ISOLATED"
-
-// TestMain runs the tests in a network namespace, so that the example's port and
-// firewall rule never touch the machine's.
-func TestMain(m *testing.M) {
-	if os.Getenv(isolatedEnv) != "" {
-		if out, err := exec.Command("ip", "link", "set", "lo", "up").CombinedOutput(); err != nil {
-			log.Fatalf("bring loopback up: %v: %s", err, out)
-		}
-		harness.Main(m)
-		return
-	}
-	tests := exec.Command(os.Args[0], os.Args[1:]...)
-	tests.Env = append(os.Environ(), isolatedEnv+"=1")
-	tests.Stdout, tests.Stderr = os.Stdout, os.Stderr
-	tests.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
-	if err := tests.Run(); err != nil {
-		log.Fatalf("run the tests in a network namespace, which needs root: %v", err)
-	}
-}
-
-func run(t *testing.T, dir, program string, args ...string) string {
-	t.Helper()
-	cmd := exec.CommandContext(t.Context(), program, args...)
-	cmd.Dir = dir
-	out, err := cmd.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s: %v\n%s", cmd, err, out)
-	}
-	return string(out)
-}
+func TestMain(m *testing.M) { harness.IsolatedMain(m) }

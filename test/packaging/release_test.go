@@ -8,29 +8,31 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 func TestEachAlertFiresOnItsTroubleAlone(t *testing.T) {
-	run(t, ".", "promtool", "test", "rules", "alerts_test.yml")
+	harness.Run(t, ".", "promtool", "test", "rules", "alerts_test.yml")
 }
 
 func TestArchiveAndPackagesRunTheMainJob(t *testing.T) {
 	dist, platform := t.TempDir(), runtime.GOOS+"-"+runtime.GOARCH
 	name := "pgcarpool-v9.9.9-" + platform
-	run(t, "../..", "make", "dist", "DIST="+dist, "VERSION=v9.9.9", "PLATFORMS="+platform)
-	run(t, dist, "sha256sum", "--check", "SHA256SUMS")
-	run(t, dist, "tar", "xzf", name+".tar.gz")
+	harness.Run(t, "../..", "make", "dist", "DIST="+dist, "VERSION=v9.9.9", "PLATFORMS="+platform)
+	harness.Run(t, dist, "sha256sum", "--check", "SHA256SUMS")
+	harness.Run(t, dist, "tar", "xzf", name+".tar.gz")
 	installed := filepath.Join(dist, name)
 
-	if got := run(t, installed, "./pgcarpool", "--version"); got != "pgcarpool v9.9.9\n" {
+	if got := harness.Run(t, installed, "./pgcarpool", "--version"); got != "pgcarpool v9.9.9\n" {
 		t.Errorf("--version printed %q", got)
 	}
-	run(t, installed, "ls", "LICENSE", "README.md", "docs/operation.md", "packaging/pgcarpool.toml", "packaging/pgcarpool.service")
+	harness.Run(t, installed, "ls", "LICENSE", "README.md", "docs/operation.md", "packaging/pgcarpool.toml", "packaging/pgcarpool.service")
 	if _, err := os.Stat(filepath.Join(installed, "journal")); err == nil {
 		t.Error("the archive has the journal")
 	}
 	checkLinks(t, installed)
-	if report := run(t, installed, "sh", "-c", mainJob); !strings.Contains(report, "clean") {
+	if report := harness.Run(t, installed, "sh", "-c", mainJob); !strings.Contains(report, "clean") {
 		t.Errorf("the audit is not reported as clean:\n%s", report)
 	}
 
@@ -38,10 +40,10 @@ func TestArchiveAndPackagesRunTheMainJob(t *testing.T) {
 	if err != nil || len(deb) != 1 {
 		t.Fatalf("found the Debian packages %v: %v", deb, err)
 	}
-	if report := run(t, installed, "unshare", "--mount", "sh", "-exc", lifeOfAPackage, "sh", t.TempDir(), deb[0]); !strings.Contains(report, "clean") {
+	if report := harness.Run(t, installed, "unshare", "--mount", "sh", "-exc", lifeOfAPackage, "sh", t.TempDir(), deb[0]); !strings.Contains(report, "clean") {
 		t.Errorf("the audit is not reported as clean:\n%s", report)
 	}
-	if files := run(t, dist, "sh", "-c", "rpm --query --list --package pgcarpool-9.9.9-*.rpm"); !strings.Contains(files, "/usr/bin/pgcarpool\n") {
+	if files := harness.Run(t, dist, "sh", "-c", "rpm --query --list --package pgcarpool-9.9.9-*.rpm"); !strings.Contains(files, "/usr/bin/pgcarpool\n") {
 		t.Errorf("the RPM package has:\n%s", files)
 	}
 }

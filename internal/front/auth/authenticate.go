@@ -28,9 +28,13 @@ func (a *attempt) authenticate(ctx context.Context, login backend.Login, console
 		found.at = remembered.at
 		return found, err
 	}
-	if console && a.realm.candidate != nil && login.User == a.realm.db.Own().User {
-		if db, waits := a.realm.candidate(); waits { // that server has accepted the node's own login, and no other role of it is trusted yet
-			return a.examine(ctx, stampedAuthority{liveAuthority: newLiveAuthority(db, a.realm.live.query, nil, a.gate.log)}, login, allowed)
+	if console {
+		if judge := a.inOutage(login.User); judge != nil {
+			found, err := a.examine(ctx, judge, login, allowed)
+			if c, ok := judge.(configured); ok { // the client's keys have the node's own salt, which the database would refuse later
+				found.secret = c.secret
+			}
+			return found, err
 		}
 	}
 	live, err := a.realm.live.since(ctx, login, a.arrived)

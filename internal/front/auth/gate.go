@@ -35,6 +35,7 @@ import (
 type Database interface {
 	Own() backend.Login
 	OnOwnRefusal(func(backend.Secret))
+	ConfiguredSecret() backend.Secret
 	Home() string
 	Vouches() bool
 	HasIdentRule(context.Context, backend.Login, backend.Replication) (bool, error)

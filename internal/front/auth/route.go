@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -47,18 +48,19 @@ type Upstream struct {
 	Name      string
 	Config    Config // of which Query and Databases count
 	DB        Database
-	Candidate func() (pool.Candidate, bool) // may be nil
+	Candidate func(own bool) (pool.Candidate, bool) // may be nil
 	Metrics   prometheus.Registerer
 	Log       *slog.Logger
 }
 
 // realm is what a gate knows of one upstream's roles. Realms share nothing, since a name may be another's role in each.
 type realm struct {
-	index     int
-	db        Database
-	candidate func() (pool.Candidate, bool)
-	live      *liveAuthority
-	console   consoleMemory
+	index      int
+	db         Database
+	candidate  func(own bool) (pool.Candidate, bool)
+	ownRefused atomic.Pointer[backend.Secret] // the last
+	live       *liveAuthority
+	console    consoleMemory
 }
 
 // destination is where a client's name for a database leads.
@@ -71,7 +73,10 @@ type destination struct {
 func (g *Gate) add(index int, u Upstream) {
 	r := &realm{index: index, db: u.DB, candidate: u.Candidate, live: newLiveAuthority(u.DB, u.Config.Query, u.Metrics, u.Log)}
 	u.DB.SetJudge(r.live.judge)
-	u.DB.OnOwnRefusal(func(refused backend.Secret) { r.console.forget(u.DB.Own().User, refused) })
+	u.DB.OnOwnRefusal(func(refused backend.Secret) {
+		r.ownRefused.Store(&refused)
+		r.console.forget(u.DB.Own().User, refused)
+	})
 	if index == 0 {
 		g.fallback, g.consoles[ConsoleDatabase] = r, r
 	} else {

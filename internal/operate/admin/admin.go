@@ -106,7 +106,7 @@ func New(configs []Config, node Node, reg prometheus.Registerer, log *slog.Logge
 	upgrade.Handle(node.Process, orphansTopic, a.suspectOrphans)
 	upgrade.Handle(node.Process, metricsTopic, func(context.Context, any) (any, error) { return node.Metrics.Gather() })
 
-	reg.MustRegister(readyGauge("pgcarpool_ready", "1 while /readyz succeeds.", nil, a.Ready),
+	reg.MustRegister(readyGauge("pgcarpool_ready", "1 while every upstream that takes writes is ready, or /readyz if there is none.", nil, a.writable),
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	promauto.With(reg).NewGauge(prometheus.GaugeOpts{
 		Name: "pgcarpool_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": node.Version},

@@ -161,7 +161,7 @@ func (c *console) run(ctx context.Context, cmd invocation) error {
 		c.admin.log.Info("console command", "user", c.user, "command", cmd.name, "table", cmd.table, "upstream", cmd.upstream, "pid", cmd.pid, "address", cmd.address)
 	}
 	result, err := c.spread(ctx, cmd)
-	if cmd.name == "PAUSE" {
+	if cmd.tag() == "PAUSE" {
 		c.revoked(ctx) // so that the cluster which the node may leave vouches for this console
 	}
 	switch c.out = append(c.out, result.Notices...); {

@@ -55,6 +55,16 @@ func (a *Admin) ifProfiling(next http.HandlerFunc) http.HandlerFunc {
 // Ready returns why no new client's statement would run now, or nil.
 func (a *Admin) Ready() error { return a.ready(a.upstreams...) }
 
+// writable is Ready for an alert, which a standby that answers must not silence.
+func (a *Admin) writable() error {
+	for _, u := range a.upstreams {
+		if err := a.ready(u); err != nil && !u.Standby {
+			return err
+		}
+	}
+	return a.Ready()
+}
+
 // ready needs only one of the upstreams. Otherwise one cluster's failure would take every node from the others' clients.
 func (a *Admin) ready(upstreams ...*upstream) error {
 	if err := a.node.Ready(); err != nil {

@@ -75,12 +75,14 @@ func asReport(err error) *wire.Error {
 
 // spread runs a command wherever it is meant to.
 func (c *console) spread(ctx context.Context, cmd invocation) (outcome, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if cmd.name != "UPGRADE" {
+		c.interrupt.Store(&stop)
+	}
 	if cmd.reach == thisProcess {
 		return c.perform(ctx, cmd), nil
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	c.interrupt.Store(&stop)
 	switch cmd.name {
 	case "PAUSE":
 		return c.spreadPause(ctx, cmd)

@@ -48,6 +48,15 @@ func Decoy(key []byte, user string, iterations int) Verifier {
 	return Verifier{iterations: cmp.Or(iterations, usual), salt: sign(key, user)[:saltLen]}
 }
 
+// Of returns the verifier that a password, given as text, has with v's salt.
+func (v Verifier) Of(text Secret) Verifier {
+	clientKey, serverKey, err := text.keys(v.salt, v.iterations)
+	if err != nil {
+		return v
+	}
+	return Verifier{iterations: v.iterations, salt: v.salt, storedKey: digest(clientKey), serverKey: serverKey}
+}
+
 // IsMD5 reports whether the password is stored as an md5 hash.
 func (v Verifier) IsMD5() bool { return !v.md5.IsZero() }
 

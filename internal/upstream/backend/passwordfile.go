@@ -57,6 +57,12 @@ func (p *ownPassword) logIn(login Login, dial func(Login) (*Conn, error)) (*Conn
 	return c, err
 }
 
+// ConfiguredSecret returns the password that the settings and their files now give the proxy's own login, at the first host.
+func (d *Dialer) ConfiguredSecret() Secret {
+	text, _ := d.target.Load().hosts[0].password.read() // an unreadable one is none
+	return password.FromText(text)
+}
+
 // OnOwnRefusal has note called with each secret that the primary refuses for the proxy's own login.
 func (d *Dialer) OnOwnRefusal(note func(Secret)) { d.ownRefused.Store(&note) }
 

@@ -15,7 +15,9 @@ func (u *Upstream) Check(ctx context.Context, c *backend.Conn) (loaded string, e
 	defer cancel()
 	u.checked.Store(c)
 	rows, err := c.QueryPrepared(ctx, "SELECT "+backend.WritableSQL+", "+backend.LoadedSQL)
-	if err == nil && !u.Config().Standby {
+	if err == nil && u.Config().Standby {
+		err = u.checkLag(ctx, c)
+	} else if err == nil {
 		err = u.followHistory(ctx, c)
 	}
 	switch {
@@ -39,6 +41,7 @@ func (u *Upstream) Check(ctx context.Context, c *backend.Conn) (loaded string, e
 		u.confirmProgress()
 		u.sealRun(ctx, c)
 		u.testify(ctx, c)
+		u.listen(ctx, c)
 	}
 	return rows[0][2], nil
 }

@@ -47,6 +47,11 @@ func (u *Upstream) DialWith(ctx context.Context, login backend.Login, kind backe
 		if options.Patient && kind != backend.Own && u.refusesAll(attempt, err) {
 			err = errFence
 		}
+		if err == nil && kind == backend.Own {
+			brief, cancel := context.WithTimeout(attempt, u.Config().ConnectTimeout)
+			u.listen(brief, c)
+			cancel()
+		}
 		detach()
 		stop()
 		if err == nil || isUnanswered(err) || tenure.Err() == nil || ctx.Err() != nil {
@@ -97,14 +102,41 @@ func (u *Upstream) refusesAll(ctx context.Context, err error) bool {
 	return wire.HasCode(a.err, r.Err.Code) || ctx.Err() != nil // as when the node has moved meanwhile
 }
 
-// DialCandidate logs in to the server that the latest Objection was about, which has accepted the proxy's own login.
-// It leaves the node where it is.
-func (u *Upstream) DialCandidate(ctx context.Context, login backend.Login, kind backend.Kind) (*backend.Conn, error) {
-	address := u.candidate.Load()
-	if address == nil {
-		return nil, errors.New("no host takes writes")
+// deputy is a host that takes no writes, and has accepted the proxy's own login in the latest roll call.
+type deputy struct {
+	address string
+	current bool // it has applied all that the node has seen confirmed, and so any change of a role
+}
+
+// deputyAmong returns the best, or nil.
+func (m Memory) deputyAmong(answers []answer) (best *deputy) {
+	for _, a := range answers {
+		if (a.State == Standby || a.State == ReadOnly) && m.isHome(a.Place) && (best == nil || !best.current) {
+			best = &deputy{a.Address, m.Confirmed.LSN != 0 && a.replay.lsn >= m.Confirmed.LSN || a.Started == m.Started}
+		}
 	}
-	c, err := u.DialAt(ctx, *address, login, kind, settings.Set{}, func(*backend.Conn) error { return nil })
+	return best
+}
+
+// Deputy returns a host that can judge a login while there is no primary, or "". One that is behind knows only the proxy's own password.
+func (u *Upstream) Deputy(own bool) (address string) {
+	if d := u.deputy.Load(); d != nil && (own || d.current) {
+		return d.address
+	}
+	return ""
+}
+
+// Candidate returns the host that the latest Objection was about, or "". It has accepted the proxy's own login.
+func (u *Upstream) Candidate() string {
+	if address := u.candidate.Load(); address != nil {
+		return *address
+	}
+	return ""
+}
+
+// DialCandidate logs in at either, and leaves the node where it is.
+func (u *Upstream) DialCandidate(ctx context.Context, address string, login backend.Login, kind backend.Kind) (*backend.Conn, error) {
+	c, err := u.DialAt(ctx, address, login, kind, settings.Set{}, func(*backend.Conn) error { return nil })
 	return c, abandoned(err)
 }
 

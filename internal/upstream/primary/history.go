@@ -158,10 +158,12 @@ func (u *Upstream) noteStandby(reports []Report) {
 	for _, r := range reports {
 		follows := r.State == Standby && r.System == m.System && r.Born.Before(m.Alive) && 0 < m.LSN && m.LSN <= r.LSN
 		if follows && h.quorum.waitsFor(r.Slot, r.LSN) {
-			h.received = h.received.with(receipt{r.LSN, r.Answered})
+			h.received = h.received.with(receipt{r.LSN, r.Answered}, mostReceipts)
 		}
 	}
 }
+
+const mostReceipts = 64
 
 // receipt is how much of the log a standby had at one time.
 type receipt struct {
@@ -172,8 +174,7 @@ type receipt struct {
 // receipts are in the order of the log.
 type receipts []receipt
 
-func (rs receipts) with(r receipt) receipts {
-	const most = 64
+func (rs receipts) with(r receipt, most int) receipts {
 	if len(rs) > 0 && r.lsn <= rs[len(rs)-1].lsn {
 		return rs
 	}

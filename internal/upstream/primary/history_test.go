@@ -50,7 +50,7 @@ func TestStandbysReceiptFromTheNextRunHidesNoEarlierOne(t *testing.T) {
 	} {
 		var rs receipts
 		for _, r := range c.taken {
-			rs = rs.with(r)
+			rs = rs.with(r, mostReceipts)
 		}
 		if got := rs.areWithin(recovered, born); got != c.want {
 			t.Errorf("%s: %v", name, got)

@@ -116,7 +116,7 @@ func (r *roll) choose(ctx context.Context) Choice {
 	case follows:
 		return Choice{Memory: m}
 	case r.u.Config().Standby:
-		return chooseStandby(m, reports, r.orders)
+		return chooseStandby(m, r.offers(), r.orders)
 	case inherited && reports[0].Place == m.Place:
 		m.Started = reports[0].Started
 	}
@@ -136,6 +136,9 @@ func (r *roll) conclude(ctx context.Context) (*backend.Conn, error) {
 	if choice.Objection != nil && r.by.kind == backend.Own {
 		u.candidate.Store(&choice.Candidate)
 	}
+	if r.by.kind == backend.Own {
+		u.deputy.Store(was.deputyAmong(r.answers))
+	}
 	i := slices.IndexFunc(r.answers, func(a answer) bool { return a.Address == choice.Memory.Address })
 	if choice.Evidence == "" {
 		u.note(ctx, choice.Memory)
@@ -144,6 +147,7 @@ func (r *roll) conclude(ctx context.Context) (*backend.Conn, error) {
 	if err := r.enter(ctx, was, choice, r.answers[i]); err != nil {
 		return nil, err
 	}
+	u.lags.Store(false)
 	return r.takeBackend(r.answers[i].err)
 }
 

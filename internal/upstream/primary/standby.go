@@ -1,27 +1,60 @@
 package primary
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
-// With Config.Standby, what this package calls the primary is the standby in use. The node stays with it until it fails
+// With Config.Standby, what this package calls the primary is the standby in use. The node stays with it until it fails, lags
 // or is promoted. No client outlives a change of it, since the next may not have replayed what that client has read.
 
 const firstStandby Evidence = "it is a standby"
 
-// chooseStandby is Choose for such an upstream. Any standby of the node's cluster will do.
-func chooseStandby(m Memory, reports []Report, orders Orders) Choice {
-	standbys := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return r.State != Standby || slices.Contains(m.Left, r.System) })
-	if len(standbys) == 0 {
-		return Choice{Memory: m}
+const nodesSQL = backend.Alike + `SELECT count(DISTINCT split_part(application_name, ' ', 4)) FROM pg_stat_get_activity(NULL)
+WHERE starts_with(application_name, '` + backend.NodePrefix + `')`
+
+// offer is a host as such an upstream sees it.
+type offer struct {
+	Report
+	nodes uint64 // that use it
+	lags  bool   // by over half of max-lag, so that the node might soon have to leave it
+}
+
+// offers are in no order, so that nodes which choose at one time spread too.
+func (r *roll) offers() (offers []offer) {
+	for _, i := range rand.Perm(len(r.answers)) {
+		a, limit := r.answers[i], r.u.Config().MaxLag
+		offers = append(offers, offer{a.Report, a.nodes, limit > 0 && r.u.trail.lag(a.Place, a.replay, time.Now()) > limit/2})
 	}
-	home := slices.IndexFunc(standbys, func(r Report) bool { return m.isHome(r.Place) })
+	return offers
+}
+
+// chooseStandby is Choose for such an upstream. It keeps to the standby in use, and otherwise takes the one that has the fewest nodes.
+func chooseStandby(m Memory, offers []offer, orders Orders) Choice {
+	offers = slices.DeleteFunc(offers, func(o offer) bool { return o.State != Standby || slices.Contains(m.Left, o.System) })
+	standbys := slices.DeleteFunc(slices.Clone(offers), func(o offer) bool { return o.lags })
+	if len(offers) == 0 {
+		return Choice{Memory: m}
+	} else if len(standbys) == 0 {
+		return Choice{Memory: m, Objection: errors.New("each standby that answers is behind by more than half of max-lag")}
+	}
+	burden := func(o offer) uint64 {
+		if o.Started == m.Started {
+			return 0
+		}
+		return o.nodes + 1
+	}
+	slices.SortStableFunc(standbys, func(a, b offer) int { return cmp.Compare(burden(a), burden(b)) })
+	home := slices.IndexFunc(standbys, func(o offer) bool { return m.isHome(o.Place) })
 	best := standbys[max(home, 0)]
-	other := slices.IndexFunc(standbys, func(r Report) bool { return !r.mayBeOf(best.Place) })
+	other := slices.IndexFunc(standbys, func(o offer) bool { return !o.mayBeOf(best.Place) })
 	switch {
 	case home < 0 && !orders.Paused:
 		return Choice{Memory: m, Candidate: best.Address, Objection: fmt.Errorf("%s is not known to be of this node's cluster; to move there on purpose, %w or restart it", best.Address, ErrNeedsPause)}

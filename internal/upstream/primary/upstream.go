@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,14 +23,20 @@ type Upstream struct {
 	*backend.Dialer
 	log    *slog.Logger
 	herald Herald
-	first  int // the host that it prefers until it has chosen one
+	listen func(context.Context, *backend.Conn) // see SetListener
 
 	generation atomic.Uint64                // written under mu
 	silent     atomic.Bool                  // the primary has not answered the proxy's own login in time, nor any since
 	still      atomic.Bool                  // a pause has taken hold, so no client is told of a commit
 	checked    atomic.Pointer[backend.Conn] // on which the latest check ran
-	candidate  atomic.Pointer[string]       // see DialCandidate
+	candidate  atomic.Pointer[string]       // see Candidate
+	deputy     atomic.Pointer[deputy]       // see Deputy
 	unsealed   atomic.Pointer[sealing]      // the last that has failed
+
+	// These are for Config.Standby.
+	trail trail
+	lag   atomic.Int64
+	lags  atomic.Bool // the standby in use must be chosen anew
 
 	blindToLoss sync.Once  // for a warning
 	choosing    sync.Mutex // held from a call of Choose until its outcome is in force
@@ -53,13 +58,14 @@ func NewUpstream(config backend.Config, log *slog.Logger) (*Upstream, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := &Upstream{Dialer: dialer, log: log}
+	u := &Upstream{Dialer: dialer, log: log, listen: func(context.Context, *backend.Conn) {}}
 	u.tenure, u.endTenure = context.WithCancel(context.Background())
-	if config.Standby { // so that nodes spread over them
-		u.first = rand.N(len(u.Hosts()))
-	}
 	return u, nil
 }
+
+// SetListener names a function that gets each new backend of the proxy's own login before its dial returns, and that of each check.
+// It must come before the first dial.
+func (u *Upstream) SetListener(listen func(context.Context, *backend.Conn)) { u.listen = listen }
 
 // Generation starts at 0, and rises whenever the node takes a new or restarted primary.
 func (u *Upstream) Generation() uint64 { return u.generation.Load() }
@@ -93,16 +99,13 @@ func (u *Upstream) remember(m Memory) {
 
 // uses reports whether a run is that of the current generation, and still trusted. It needs u.mu.
 func (u *Upstream) uses(r Run) bool {
-	return r.Started == u.started && r.Address == u.memory.Address && !u.memory.Contested && u.mayUse(r)
+	return r.Started == u.started && r.Address == u.memory.Address && !u.memory.Contested && !u.lags.Load() && u.mayUse(r)
 }
 
 // preferred returns the hosts, with the primary's first.
 func (u *Upstream) preferred() []string {
 	hosts := u.Hosts()
-	first := slices.Index(hosts, u.Primary())
-	if first < 0 {
-		first = u.first % len(hosts)
-	}
+	first := max(0, slices.Index(hosts, u.Primary()))
 	return slices.Concat(hosts[first:], hosts[:first])
 }
 

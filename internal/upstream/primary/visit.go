@@ -45,9 +45,11 @@ func (u *Upstream) ownCaller() caller { return caller{login: u.Own(), kind: back
 // answer is what came of a login at one host. Only a server of the wanted kind leaves a backend.
 type answer struct {
 	Report
-	seals seals
-	conn  *backend.Conn
-	err   error
+	seals  seals
+	replay replay // of a standby
+	nodes  uint64 // that use it, if the upstream wants one
+	conn   *backend.Conn
+	err    error
 }
 
 func silence(address string) Report {
@@ -107,7 +109,10 @@ func (u *Upstream) read(c *backend.Conn, a *answer, by caller) (err error) {
 	sought := []commitSeal{u.history.preceding.seal, u.history.latest.seal}
 	u.mu.Unlock()
 	switch {
-	case unwanted != nil && (appointed != nil || u.Config().Standby):
+	case unwanted != nil && u.Config().Standby:
+		u.followPrimary(c)
+		return unwanted
+	case unwanted != nil && appointed != nil:
 		return unwanted
 	case appointed != nil && appointed.Started != a.Started:
 		return errNotAppointed
@@ -123,6 +128,11 @@ func (u *Upstream) read(c *backend.Conn, a *answer, by caller) (err error) {
 	}
 	if !u.Config().Standby {
 		q.readLog(a)
+	} else if row := q.ask(nodesSQL, 1); row != nil {
+		a.nodes = q.number(row[0])
+	}
+	if a.State == Standby {
+		a.replay = parseReplay(q.ask(replaySQL, 2))
 	}
 	own := by.login.User == u.Own().User && by.login.Database == u.Own().Database
 	if a.State == Writable {

@@ -24,7 +24,7 @@ const (
 	// HurriedCensus is the interval while a backend lingers, or another node has yet to make room.
 	HurriedCensus = 200 * time.Millisecond
 
-	nodePrefix = "pgcarpool node "
+	nodePrefix = backend.NodePrefix
 	nodeFormat = nodePrefix + "%d %s holds %d claims %d"
 	maxFormat  = " max %d" // follows if the node has a max-backends
 )
