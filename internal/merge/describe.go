@@ -68,7 +68,7 @@ func (c *Client) CouldMerge(sql []byte, declared []uint32, simple, awaitsStudy b
 
 // confirm waits for a check of v's table that began after asked. It returns nil if v still held then.
 func (c *Client) confirm(t *template, v *verdict, asked time.Duration) (stop *Result) {
-	for v.shape.table.Verified() < asked {
+	for asked = max(asked, v.studied); v.shape.table.Verified() < asked; {
 		check := c.engine.verify(t.key.scope, v.shape.table)
 		switch stop := c.waiter.wait(check.done, nil); {
 		case stop != nil:

@@ -26,10 +26,12 @@ func withoutHabits(settings settings.Set) settings.Set {
 }
 
 // ignoresHabits reports whether a plan's rows may be flushed without their clients' habits, for as long as habitsHoldSQL is true.
-func ignoresHabits(b *flush.Backend, in *plan.Input, p *plan.Plan) (bool, error) {
+func ignoresHabits(b *flush.Backend, r recent, in *plan.Input, p *plan.Plan) (bool, error) {
 	if p.ReadsSettings || p.Code != nil || in.MayNotice() {
 		return false, nil
 	}
-	rows, err := b.Ask("SELECT WHERE "+habitsHoldSQL, "") // Query would set extra_float_digits
-	return len(rows) == 1, err
+	return recall(r, habitsHoldSQL, "", func() (bool, int, error) {
+		rows, err := b.Ask("SELECT WHERE "+habitsHoldSQL, "") // Query would set extra_float_digits
+		return len(rows) == 1, 1, err
+	})
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 )
 
-// memo keeps the catalog's recent answers, so that the forms of one table do not each read its facts.
-// Old facts are safe: a study ends by comparing the table's version, and each flush checks the rest.
+// memo keeps the catalog's recent answers, so that the forms of one table do not each read its facts and prove its functions.
+// Old answers are safe: no flush commits by a plan, and no description is given out, before a check of all that it rests on.
 type memo struct {
 	mu      sync.Mutex
 	answers map[question]answer
@@ -23,7 +23,7 @@ type question struct {
 }
 
 type answer struct {
-	text  []byte
+	value any
 	asked time.Duration
 }
 
@@ -32,25 +32,43 @@ const (
 	memoBytes = 8 << 20
 )
 
-// over returns query with its answers kept. It gives a kept one only if that was asked for since the given time.
-func (m *memo) over(query catalog.Query, s scope, recoveries uint64, now, since time.Duration) catalog.Query {
-	return func(sql, param string) ([]byte, error) {
-		q := question{s, recoveries, sql, param}
-		m.mu.Lock()
-		if m.answers == nil || now > m.began+memoLasts || m.bytes > memoBytes {
-			m.answers, m.bytes, m.began = map[question]answer{}, 0, now
-		}
-		kept := m.answers[q]
-		m.mu.Unlock()
-		if kept.text != nil && kept.asked >= since {
-			return kept.text, nil
-		}
-		text, err := query(sql, param)
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		if delete(m.answers, q); err == nil && string(text) != "null" { // a missing table has no version to compare
-			m.answers[q], m.bytes = answer{text, now}, m.bytes+len(param)+len(text)
-		}
-		return text, err
+// recent is one study's view of the memo. It is given a kept answer only if that was asked for since some time.
+type recent struct {
+	*memo
+	query      catalog.Query
+	scope      scope
+	recoveries uint64
+	now, since time.Duration
+}
+
+// recall returns a kept answer, or else that of ask. It keeps one whose size is not zero, and that must not be changed.
+func recall[T any](r recent, sql, param string, ask func() (_ T, size int, _ error)) (T, error) {
+	q := question{r.scope, r.recoveries, sql, param}
+	r.mu.Lock()
+	if r.answers == nil || r.now > r.began+memoLasts || r.bytes > memoBytes {
+		r.answers, r.bytes, r.began = map[question]answer{}, 0, r.now
 	}
+	kept := r.answers[q]
+	r.mu.Unlock()
+	if value, ok := kept.value.(T); ok && kept.asked >= r.since {
+		return value, nil
+	}
+	value, size, err := ask()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if delete(r.answers, q); err == nil && size > 0 {
+		r.answers[q], r.bytes = answer{value, r.now}, r.bytes+len(param)+size
+	}
+	return value, err
+}
+
+// Query is a catalog.Query.
+func (r recent) Query(sql, param string) ([]byte, error) {
+	return recall(r, sql, param, func() ([]byte, int, error) {
+		text, err := r.query(sql, param)
+		if string(text) == "null" { // a missing table has no version to compare
+			return text, 0, err
+		}
+		return text, len(text), err
+	})
 }

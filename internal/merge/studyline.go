@@ -4,42 +4,73 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
+	"unique"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
-// studyLine lets studiesALogin studies run at a time. The one that the most rows have asked for goes next,
-// so a busy form does not wait behind hundreds of rare ones.
+// studyLine lets studiesALogin studies run at a time, each of another table. The forms of a table follow each other, so that they
+// share what the first has read. Otherwise the one that the most rows have asked for goes next, so a busy form does not wait behind
+// hundreds of rare ones. A study hands its backend to the next, which would else wait behind flushes for one that has none of its plans.
 type studyLine struct {
 	mu      sync.Mutex
-	running int
-	waiting []lineUp
+	running []pool.Table
+	waiting []*lineUp
 }
 
 type lineUp struct {
 	study *study
-	turn  chan struct{}
+	scope unique.Handle[scope]
+	table pool.Table
+	turn  chan *desk
 }
 
-func (l *studyLine) enter(s *study) {
+// desk is a backend that goes from study to study.
+type desk struct {
+	pooledLease
+	since time.Duration
+}
+
+// enter waits for a study's turn. It returns a backend with the study's scope, if it is handed one.
+func (l *studyLine) enter(u *lineUp) *desk {
 	l.mu.Lock()
-	if l.running < studiesALogin {
-		l.running++
+	if len(l.running) < studiesALogin && !slices.Contains(l.running, u.table) {
+		l.running = append(l.running, u.table)
 		l.mu.Unlock()
-		return
+		return nil
 	}
-	turn := make(chan struct{})
-	l.waiting = append(l.waiting, lineUp{s, turn})
+	u.turn = make(chan *desk, 1)
+	l.waiting = append(l.waiting, u)
 	l.mu.Unlock()
-	<-turn
+	return <-u.turn
 }
 
-func (l *studyLine) leave() {
+// leave ends a study's turn, and reports whether the next has taken d, which may be nil.
+func (l *studyLine) leave(u *lineUp, d *desk) (handed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.waiting) == 0 {
-		l.running--
-		return
+	l.running = slices.DeleteFunc(l.running, func(table pool.Table) bool { return table == u.table })
+	var next *lineUp
+	follows := func(other *lineUp) int32 {
+		if other.table == u.table {
+			return 1
+		}
+		return 0
 	}
-	next := slices.MaxFunc(l.waiting, func(a, b lineUp) int { return cmp.Compare(a.study.wanted.Load(), b.study.wanted.Load()) })
-	l.waiting = slices.DeleteFunc(l.waiting, func(other lineUp) bool { return other == next })
-	close(next.turn)
+	for _, other := range l.waiting {
+		if !slices.Contains(l.running, other.table) &&
+			(next == nil || cmp.Or(follows(other)-follows(next), other.study.wanted.Load()-next.study.wanted.Load()) > 0) {
+			next = other
+		}
+	}
+	if next == nil {
+		return false
+	}
+	l.running, l.waiting = append(l.running, next.table), slices.DeleteFunc(l.waiting, func(other *lineUp) bool { return other == next })
+	if next.scope != u.scope {
+		d = nil
+	}
+	next.turn <- d
+	return d != nil
 }

@@ -78,6 +78,7 @@ type study struct {
 	asked       instant
 	besideSince instant      // see awaitBeside
 	wanted      atomic.Int32 // by so many rows
+	partitions  int          // of its table, once it has a plan
 	locked      bool         // it has given up, since its table is locked. This is set before done is closed.
 	obstacle    obstacle     // of its rows, if so
 }
@@ -86,12 +87,12 @@ type study struct {
 func (v *verdict) usable() bool { return v != nil && (v.shape == nil || !v.shape.table.stale.Load()) }
 
 // outdatedAt returns the time from which the catalog's answers may serve v's successor.
-func (v *verdict) outdatedAt() time.Duration {
-	switch {
+func (v *verdict) outdatedAt(e *Engine) time.Duration {
+	switch changed := e.schemaChanged.load(); {
 	case v == nil:
-		return 0
+		return changed
 	case v.usable():
-		return batch.Never
+		return max(changed, v.born+v.lifetime)
 	}
 	return v.shape.table.staleAt.load()
 }
@@ -170,12 +171,15 @@ func (e *Engine) decide(t *template, s *study) *verdict {
 			asked = true
 			in, old, since := t.key.scope.Value(), t.verdict.Load(), batch.Never
 			if pause == retryPause {
-				since = old.outdatedAt()
+				since = old.outdatedAt(e)
 			}
 			if v.planned, err = e.renew(b, in, old, since); v.planned != nil {
 				v.born = old.born
 			} else if err == nil {
 				v.planned, err = e.study(b, in, t.form, since)
+			}
+			if v.planned != nil {
+				s.partitions = len(v.plan.Table.Members) - 1
 			}
 			return err
 		})

@@ -46,12 +46,12 @@ func TestStudiesOfALockedTableLeaveRoomForFlushes(t *testing.T) {
 		for form := range forms {
 			clients = append(clients, s.send(s.proxied(), harness.Query("INSERT INTO t VALUES (1) RETURNING k"+strings.Repeat(", k", form))))
 		}
-		harness.Eventually(t, "the studies to wait", func() bool { return s.metrics().Parked() == forms && s.flushWaiters() >= 2 })
+		harness.Eventually(t, "the studies to wait", func() bool { return s.metrics().Parked() == forms && s.flushWaiters() >= 1 })
 		before := s.metrics()
 		expectCodes(t, bystander.send(20, row), nil)
 		s.expectMerged(s.metrics().Since(before), 20)
-		if n := s.flushWaiters(); n != 2 {
-			t.Errorf("%d backends wait for the studies of one login", n)
+		if n := s.flushWaiters(); n != 1 {
+			t.Errorf("%d backends wait for the studies of one table", n)
 		}
 		holder.MustQuery(t, "COMMIT")
 		for _, client := range clients {

@@ -41,6 +41,12 @@ type Ask struct {
 	Qualified []*Column `json:"-"` // those whose default is spelt out, with a name that may not be built in
 }
 
+// Key is equal for two that have no Sources, and get the same Names and Digest for one table.
+func (a *Ask) Key() string {
+	text, _ := json.Marshal([]any{a, a.Constraint, a.Strings, a.Spelled, a.Qualified}) // which has only plain values
+	return string(text)
+}
+
 // Add adds what an expression mentions.
 func (a *Ask) Add(e sqltext.Expr) {
 	a.Functions = append(a.Functions, e.Funcs...)
