@@ -3,6 +3,7 @@ package merge
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
@@ -37,7 +38,7 @@ func (c *Client) Describe(sql []byte, declared []uint32, proof Proof, inPause fu
 		t, v, stop := c.choose(t)
 		if outlastsPause(stop) {
 			continue
-		} else if v == nil || v.shape == nil || v.borrowed || v.literalsParsed || e.switches.off(v.plan.Table) {
+		} else if v == nil || v.shape == nil || v.borrowed || v.literalsParsed || c.mayMisread(t) || e.switches.off(v.plan.Table) {
 			return nil
 		}
 		if stop := c.confirm(t, v, asked); stop == nil {
@@ -46,6 +47,11 @@ func (c *Client) Describe(sql []byte, declared []uint32, proof Proof, inPause fu
 			return nil
 		}
 	}
+}
+
+// mayMisread reports whether the client's own Parse could refuse a literal that its form's study has read under another style.
+func (c *Client) mayMisread(t *template) bool {
+	return c.scopes.style.SharesPlans() && c.scopes.style != flush.Neutral && strings.Contains(t.form.sql, "'")
 }
 
 // CouldMerge is CouldHaveMerged for a write that has not been offered. It is false only if the text or its study rules that out.

@@ -10,7 +10,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
-// scope is all of a session that can change what a statement means.
+// scope is all of a session that can change what a statement means, but for the flush.Style that each row brings.
 type scope struct {
 	login    backend.Login
 	settings settings.Set // those of its flushes
@@ -33,24 +33,47 @@ func (s scope) withoutPath() (scope, bool) {
 type scopes struct {
 	plain, habitual, custom unique.Handle[scope]
 	planMode, path          string
-	utc                     bool     // that is its TimeZone
-	schemas                 []string // see parsePath
+	style                   flush.Style // which each of them has only if it does not share Neutral's plans
+	schemas                 []string    // see parsePath
+	tenant                  string      // see firstSchema
 	customBytes             int
 	compiles                bool // it has a setting for PL/pgSQL, which a backend would keep in what it compiles
+
+	last struct { // call of toFlush
+		needs            needs
+		studied, flushed unique.Handle[scope]
+	}
+}
+
+// needs is what a flush's backend must have of its client's settings, beyond those under which a row's form was studied.
+type needs struct {
+	habits, customs bool
+	style           bool // the plans of functions hold it, and no statement can be prepared for each
+}
+
+func (n needs) with(v *verdict) needs {
+	return needs{n.habits || !v.ignoresHabits, n.customs || v.plan.ReadsSettings, n.style || v.plan.Code != nil}
 }
 
 // toFlush returns the scope in which to flush a row whose verdict was found in another, which is plain or its pathless twin.
-func (s *scopes) toFlush(v *verdict, studied unique.Handle[scope]) unique.Handle[scope] {
-	switch {
-	case v.plan.ReadsSettings:
-		return s.custom
-	case v.ignoresHabits, s.habitual == s.plain:
-		return studied
-	case studied == s.plain:
-		return s.habitual
+func (s *scopes) toFlush(n needs, studied unique.Handle[scope]) unique.Handle[scope] {
+	if last := &s.last; last.needs == n && last.studied == studied {
+		return last.flushed
 	}
-	pathless, _ := s.habitual.Value().withoutPath()
-	return unique.Make(pathless)
+	in := studied.Value()
+	if n.customs {
+		in = s.custom.Value()
+	} else if n.habits {
+		in = s.habitual.Value()
+	}
+	if studied != s.plain {
+		in, _ = in.withoutPath()
+	}
+	if n.style && s.style.SharesPlans() {
+		in.settings = s.style.Over(in.settings)
+	}
+	s.last.needs, s.last.studied, s.last.flushed = n, studied, unique.Make(in)
+	return s.last.flushed
 }
 
 // Queues keep their scopes alive, and are bounded only in number. So an insert that may read more custom settings than this passes through.
@@ -77,9 +100,10 @@ func newScopes(login backend.Login, values settings.Set, dialect sqltext.Dialect
 
 	var s scopes
 	s.path, _ = values.Get("search_path")
-	s.schemas = parsePath(s.path)
-	zone, _ := values.Get("TimeZone")
-	s.utc = zone == "UTC" || zone == "Etc/UTC"
+	s.schemas, s.tenant = parsePath(s.path), firstSchema(s.path)
+	if s.style = flush.StyleOf(values); s.style.SharesPlans() {
+		values = flush.Neutral.Over(values)
+	}
 	s.planMode, _ = values.Get("plan_cache_mode")
 	for _, name := range inertSettings {
 		values = values.Without(name)

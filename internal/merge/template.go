@@ -45,8 +45,10 @@ type template struct {
 	family  *family
 	verdict atomic.Pointer[verdict]
 
-	pathless *template    // the same form in the scope without search_path, if this one has any; see path.go
-	paths    atomic.Int32 // how many templates have this one as that
+	pathless      *template                // the same form in the scope without search_path, if this one has any; see path.go
+	paths         atomic.Int32             // how many templates have this one as that
+	tenants       atomic.Pointer[template] // the same, with the first schema of this one's path; it is made when needed
+	pathBoundTill instant                  // of a pathless one: until then, no further tenant's is made
 
 	used      instant      // roughly
 	uses      atomic.Int32 // without a verdict of its own

@@ -26,7 +26,7 @@ func TestSettings(t *testing.T) {
 	})
 }
 
-// Each zone has forms and queues of its own, of which the node keeps only so many.
+// Each zone has statements of its own, of which a backend keeps only so many.
 func TestClientsInMoreZonesThanFormsAreKept(t *testing.T) {
 	eachStage(t, []string{"CREATE TABLE t (zone text, at timestamptz)"}, func(t *testing.T, s *stage) {
 		const zones = 300

@@ -8,17 +8,19 @@ const (
 	lazy traits = 1 << iota
 	// subquery says that it reads tables.
 	subquery
+	// simple nodes convert no value but by the functions that they name, and read no setting.
+	simple
 )
 
 // nodes lists every kind of node that a stored expression may have for its table's inserts to merge.
 // Before adding one, read what the server's ExecInitExprRec does for it.
 var nodes = map[string]traits{
-	"VAR": 0, "CONST": 0, "CASETESTEXPR": 0, "COERCETODOMAINVALUE": 0,
-	"FUNCEXPR": 0, "NAMEDARGEXPR": 0, "OPEXPR": 0, "DISTINCTEXPR": 0, "NULLIFEXPR": 0, "SCALARARRAYOPEXPR": 0, "SQLVALUEFUNCTION": 0,
-	"RELABELTYPE": 0, "COLLATEEXPR": 0, "COERCETODOMAIN": 0, "ARRAYCOERCEEXPR": 0,
-	"ARRAYEXPR": 0, "ROWEXPR": 0, "FIELDSELECT": 0, "MINMAXEXPR": 0, "NULLTEST": 0, "BOOLEANTEST": 0,
+	"VAR": simple, "CONST": simple, "CASETESTEXPR": simple, "COERCETODOMAINVALUE": simple,
+	"FUNCEXPR": simple, "NAMEDARGEXPR": 0, "OPEXPR": simple, "DISTINCTEXPR": simple, "NULLIFEXPR": simple, "SCALARARRAYOPEXPR": simple, "SQLVALUEFUNCTION": 0,
+	"RELABELTYPE": simple, "COLLATEEXPR": simple, "COERCETODOMAIN": simple, "ARRAYCOERCEEXPR": simple,
+	"ARRAYEXPR": simple, "ROWEXPR": 0, "FIELDSELECT": 0, "MINMAXEXPR": 0, "NULLTEST": simple, "BOOLEANTEST": simple,
 
-	"BOOLEXPR": lazy, "CASEEXPR": lazy, "CASEWHEN": lazy, "COALESCEEXPR": lazy, "SUBSCRIPTINGREF": lazy,
+	"BOOLEXPR": lazy | simple, "CASEEXPR": lazy | simple, "CASEWHEN": lazy | simple, "COALESCEEXPR": lazy | simple, "SUBSCRIPTINGREF": lazy,
 
 	"COERCEVIAIO": 0, "ROWCOMPAREEXPR": lazy, "JSONCONSTRUCTOREXPR": 0, "JSONEXPR": lazy,
 	"JSONBEHAVIOR": 0, "JSONFORMAT": 0, "JSONISPREDICATE": 0, "JSONRETURNING": 0, "JSONVALUEEXPR": 0,

@@ -41,7 +41,7 @@ func (r *Row) repeats(other *Row) bool {
 		a, b := r.Cells[slot], other.Cells[slot]
 		return a.Format != b.Format || !bytes.Equal(a.Bytes, b.Bytes)
 	}
-	return sameKey(r, other) && r.Form.Shape == other.Form.Shape && !slices.ContainsFunc(r.keySlots(), differs)
+	return sameKey(r, other) && r.Form.Shape == other.Form.Shape && r.styleIn(Arrays) == other.styleIn(Arrays) && !slices.ContainsFunc(r.keySlots(), differs)
 }
 
 // folds reports whether the row's values suit its shape's Fold.

@@ -124,7 +124,7 @@ func (b *builder) addSlot(t *catalog.Type, source Source) (int, error) {
 	if !b.travels(t) {
 		return 0, refuse("Send it as a built-in type, an enum, or an array of one.", "a value of type %s cannot travel in an array", t.SQL)
 	}
-	slot := Slot{Array: t.Array, sql: t.SQL, Type: b.valueType(t)}
+	slot := Slot{Array: t.Array, sql: t.SQL, Type: b.valueType(t), Plain: b.isPlain(t.OID)}
 	if t.CastFromText { // as geometry has. With no cast from char, the server uses the type's input, as it does for a parameter.
 		slot.sql = "pg_catalog.bpchar::" + t.SQL
 	}

@@ -1,0 +1,150 @@
+package flush
+
+import (
+	"slices"
+	"strings"
+	"unique"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+)
+
+// Rows of clients with different time zones and styles share a flush. Each statement runs under the Style of its rows, and is
+// prepared under that alone, since a plan may hold it. Rows of unlike styles share a statement only where a whitelist shows that
+// it reads none (plan/style.go). No constraint is left for the commit. Guards may run under any style, since a wrong one changes no answer.
+// See journal/one-flush-for-all-zones.md.
+
+// Style is a value for each of styleNames. The zero Style stands for whatever a backend has.
+type Style struct {
+	values unique.Handle[[len(styleNames)]string]
+}
+
+var styleNames = [...]string{"TimeZone", "DateStyle", "IntervalStyle"}
+
+// Neutral is the Style under which forms are studied. Constants that are printed under it read alike under any other.
+var Neutral = Style{unique.Make([...]string{"UTC", "ISO, MDY", "postgres"})}
+
+// StyleOf returns the Style among some settings, or zero if they lack a part of it.
+func StyleOf(set settings.Set) Style {
+	var values [len(styleNames)]string
+	for i, name := range styleNames {
+		if values[i], _ = set.Get(name); values[i] == "" {
+			return Style{}
+		}
+	}
+	return Style{unique.Make(values)}
+}
+
+// Over returns some settings with s in place of their own.
+func (s Style) Over(set settings.Set) settings.Set {
+	for _, name := range styleNames {
+		set = set.With(name, s.value(name))
+	}
+	return set
+}
+
+// SharesPlans reports whether plans that were made under Neutral hold under s. The node writes times only as ISO does.
+func (s Style) SharesPlans() bool { return strings.HasPrefix(s.value("DateStyle"), "ISO") }
+
+// value returns "" for a setting that is not part of s.
+func (s Style) value(name string) string {
+	if i := slices.Index(styleNames[:], name); i >= 0 && s != (Style{}) {
+		return s.values.Value()[i]
+	}
+	return ""
+}
+
+func (s Style) zone() string { return s.value("TimeZone") }
+
+func (s Style) isUTC() bool { return s.zone() == "UTC" || s.zone() == "Etc/UTC" }
+
+func (s Style) compare(other Style) int {
+	for i := 0; s != other && i < len(styleNames); i++ {
+		if c := strings.Compare(s.value(styleNames[i]), other.value(styleNames[i])); c != 0 {
+			return c
+		}
+	}
+	return 0
+}
+
+// styleIn returns the Style that the row needs in an encoding, or zero if any will do.
+func (r *Row) styleIn(e Encoding) Style {
+	p := r.Form.Shape.Plan
+	serverReplies := e == Own || r.Form.list != noList
+	if p.StoresAlike && (e == Copy || p.ComputesAlike && !r.readsStyle && (r.Form.writesAlike || !serverReplies)) {
+		return Style{}
+	}
+	return r.Style
+}
+
+// StyleApart returns the Style of a row that goes much better among its like, or zero. Upserts go in the order of their keys, so
+// each change of style would end a statement. And a guard would look for a key under the wrong style.
+func (r *Row) StyleApart() Style {
+	p := r.Form.Shape.Plan
+	if r.keyReadsStyle || p.Conflict == plan.DoUpdate && !p.OwnOnly {
+		return r.styleIn(Arrays)
+	}
+	return Style{}
+}
+
+var setStyle = Statement{
+	SQL: `SELECT WHERE pg_catalog.concat(pg_catalog.set_config('TimeZone', $1, true),
+  pg_catalog.set_config('DateStyle', $2, true), pg_catalog.set_config('IntervalStyle', $3, true)) IS NULL`,
+	Params: []uint32{pgtype.TextOID, pgtype.TextOID, pgtype.TextOID}, light: true,
+}
+
+// enter gives the following statements of a transaction a Style. Zero is the transaction's usual one.
+func (p *program) enter(s Style, at step) {
+	if s == (Style{}) {
+		s = p.usualStyle
+	}
+	if s != p.style {
+		p.query(&setStyle, at, orLogins(s.value("TimeZone")), orLogins(s.value("DateStyle")), orLogins(s.value("IntervalStyle")))
+		p.style = s
+	}
+}
+
+// enterFor is enter for a range of rows, which have a statement in an encoding. They fail if the server refuses their Style.
+func (p *program) enterFor(first, end int, e Encoding) {
+	p.enter(p.rows[first].styleIn(e), step{role: forRows, first: first, end: end, encoding: e})
+}
+
+// enterCommonStyle makes a Style the usual one if all rows have it, and some need it. Their guards then have it too.
+func (p *program) enterCommonStyle() {
+	needed := false
+	for _, r := range p.rows {
+		if r.Style != p.rows[0].Style {
+			return
+		}
+		needed = needed || r.styleIn(r.encoding) != Style{}
+	}
+	if needed {
+		p.usualStyle = p.rows[0].Style
+		p.enter(Style{}, step{})
+	}
+}
+
+// leaveStyle follows the end of a transaction.
+func (p *program) leaveStyle() { p.style, p.usualStyle = p.backend.style, p.backend.style }
+
+// styled names the copy of a statement for one Style.
+type styled struct {
+	original *Statement
+	style    Style
+}
+
+// underStyle returns the statement to prepare and bind under the present Style. Only a table's own can hold one, and its check does not.
+func (p *program) underStyle(s *Statement) *Statement {
+	if p.style == Neutral || p.style == (Style{}) || s.table == nil || s == &s.table.check {
+		return s
+	}
+	key := styled{s, p.style}
+	own := p.backend.styled[key]
+	if own == nil {
+		own = new(*s)
+		own.styled, p.backend.styled[key] = key, own
+	}
+	return own
+}

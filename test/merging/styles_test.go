@@ -1,0 +1,84 @@
+package merging
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pgcarpool/pgcarpool/test/harness"
+)
+
+// styles are those of clients that read and write the same times and intervals differently.
+var styles = []string{
+	"SET TimeZone = 'UTC'",
+	"SET TimeZone = 'Asia/Kolkata'; SET IntervalStyle = iso_8601",
+	"SET TimeZone = 'America/Los_Angeles'; SET DateStyle = 'ISO, DMY'; SET IntervalStyle = sql_standard",
+}
+
+// inStyles returns sql as so many clients of each style send it.
+func inStyles(sql string, each int) (inserts []insert) {
+	for _, style := range slices.Repeat(styles, each) {
+		inserts = append(inserts, statement{sql: sql, session: strings.Split(style, "; ")}.with())
+	}
+	return inserts
+}
+
+func TestRowsOfAllStylesShareACommit(t *testing.T) {
+	schema := []string{
+		"CREATE TABLE t (id bigserial, at timestamptz, span interval, day date, made timestamptz DEFAULT now(), local timestamp DEFAULT now())",
+		"CREATE TABLE checked (at timestamptz, shown text DEFAULT timestamptz '2020-01-02 03:04:05+00' CHECK (shown LIKE '2020-01-0%'))",
+		"CREATE TABLE folded (at timestamptz, gap interval DEFAULT age('2020-03-31 20:00+00'::timestamptz, '2020-02-29 20:00+00'))",
+		"CREATE TABLE parent (at timestamptz PRIMARY KEY); INSERT INTO parent SELECT generate_series('2020-01-01'::timestamptz, '2020-01-03', '30 min')",
+		"CREATE TABLE child (at timestamp REFERENCES parent DEFERRABLE INITIALLY DEFERRED)",
+	}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		for _, sql := range []string{
+			"INSERT INTO t (at) VALUES ('2020-01-02 03:04:05+06') RETURNING id, made, local",
+			"INSERT INTO t (at, span, day) VALUES ('2020-01-02 03:04:05', '-1 2:00', '01/02/2030') RETURNING at, span, day",
+			"INSERT INTO t (at) VALUES ('2020-01-02 03:04:05'); INSERT INTO checked (at) VALUES ('01/02/2030')",
+			"INSERT INTO checked (at) VALUES ('2020-01-02 03:04:05+06')",
+			"INSERT INTO folded (at) VALUES ('2020-01-02 03:04:05+06')",
+			"INSERT INTO child VALUES ('2020-01-02 03:00')",
+		} {
+			s.compare(inStyles(sql, 1), false)
+			s.awaitStudies()
+			for _, each := range []int{1, 8} {
+				inserts := inStyles(sql, each)
+				r := s.connect(s.proxied(), inserts)
+				s.play(r, s.abreast)
+				if s.check("abreast", r, true, func(i int) harness.Transcript { return s.alone(inserts[i]) }); r.biggest <= each || r.counted.Inserts("merged") != len(inserts) || r.counted.Sum("pgcarpool_studies_total") > 0 {
+					t.Errorf("%s: %s", sql, r.summary())
+				}
+			}
+		}
+	})
+}
+
+func TestTenantsOfOneTableNameShareACommit(t *testing.T) {
+	const tenants = 6
+	var schema []string
+	for n := range tenants {
+		schema = append(schema, fmt.Sprintf("CREATE SCHEMA s%[1]d; CREATE TABLE s%[1]d.t (id bigserial, v int CHECK (v > 0), tenant int DEFAULT %[1]d)", n))
+	}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		ofTenants := func(sql string) (inserts []insert) {
+			for n := range tenants {
+				inserts = append(inserts, statement{sql: sql, session: []string{fmt.Sprintf("SET search_path = s%d, s0, public", n)}}.with())
+			}
+			return inserts
+		}
+		for _, sql := range []string{"INSERT INTO t (v) VALUES (1) RETURNING id, tenant", "INSERT INTO t (v) VALUES (1), (2) RETURNING tenant"} {
+			s.compare(ofTenants(sql), false)
+			s.compare(ofTenants(sql), false)
+			s.awaitStudies()
+			s.compareAbreastUntil(ofTenants(sql), "tenants to share a commit", func(r *round) bool { return r.biggest >= tenants })
+		}
+		s.compare(ofTenants("INSERT INTO t (v) VALUES (0) RETURNING id, tenant"), true)
+		for _, ddl := range []string{"DROP TABLE s1.t", "ALTER SCHEMA s2 RENAME TO gone; ALTER SCHEMA s3 RENAME TO s2"} {
+			s.admin(ddl)
+			s.tables.save(t)
+			s.compare(ofTenants("INSERT INTO t (v) VALUES (1) RETURNING id, tenant"), true)
+		}
+	}, fewBackends...)
+}
