@@ -39,7 +39,7 @@ type lease interface {
 	ServerEndsStuckFlushes() bool
 	EndStuckFlushes() (ended int, waiting bool)
 	Lost() bool
-	readLoad() (reading, error)
+	readLoad(countWaits bool) (reading, error)
 	release()
 	discard()
 }

@@ -159,10 +159,14 @@ func (m *model) lease(ctx context.Context, _ scope) (lease, error) {
 	return l, nil
 }
 
-func (d *database) readLoad() (reading, error) {
+func (d *database) readLoad(countWaits bool) (reading, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return reading{written: d.written + 1, locks: 64, waits: d.shownWaits(), roundTrip: 50 * time.Microsecond}, nil
+	r := reading{written: d.written + 1, locks: 64, roundTrip: 50 * time.Microsecond}
+	if countWaits {
+		r.waits = d.shownWaits()
+	}
+	return r, nil
 }
 
 type modelLease struct {

@@ -14,7 +14,18 @@ func TestManyLocksAreSeldomLookedAt(t *testing.T) {
 }
 
 func TestShortDeadlockTimeoutHasMoreLooks(t *testing.T) {
-	if l := (&look{timeout: 200 * time.Millisecond}); !l.isDue(40 * time.Millisecond) {
+	if l := (&look{timeout: 200 * time.Millisecond, longest: 80 * time.Millisecond}); !l.isDue(40 * time.Millisecond) {
 		t.Error("a session could get near its check unseen")
+	}
+}
+
+// A flush may wait for two fifths of deadlock_timeout, so no session may get further than three fifths unseen.
+func TestLookLastsUntilASessionCouldBeNearItsCheck(t *testing.T) {
+	for _, timeout := range []time.Duration{50 * time.Millisecond, time.Second} {
+		for longest := time.Duration(0); longest <= timeout*2/5; longest += timeout / 10 {
+			if l, last := (&look{timeout: timeout, longest: longest}), timeout*3/5-longest; l.isDue(last-1) || !l.isDue(last) {
+				t.Errorf("with a timeout of %v and a wait of %v, want the next look after %v", timeout, longest, last)
+			}
+		}
 	}
 }

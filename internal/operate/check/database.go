@@ -27,7 +27,8 @@ SELECT pg_catalog.json_build_object(
 	'LacksBarrier', NOT ` + backend.MayBarrierSQL + `,
 	'Replicas', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_get_wal_senders()),
 	'Candidates', ` + backend.CandidatesSQL + `,
-	` + share.ConnectionsSQL + `)`
+	` + share.ConnectionsSQL + `)
+FROM pg_catalog.pg_stat_get_activity(NULL)`
 
 // database is what the checks need to know of the primary.
 type database struct {

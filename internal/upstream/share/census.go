@@ -29,11 +29,11 @@ const (
 	maxFormat  = " max %d" // follows if the node has a max-backends
 )
 
-// ConnectionsSQL gives the members of a JSON object for Connections.
+// ConnectionsSQL gives the members of a JSON object for Connections, in a query of pg_stat_get_activity.
 const ConnectionsSQL = `'Allowed', pg_catalog.current_setting('max_connections')::int
 	- pg_catalog.current_setting('superuser_reserved_connections')::int
 	- COALESCE(pg_catalog.current_setting('reserved_connections', true)::int, 0),
-'InUse', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_get_activity(NULL) WHERE datid IS NOT NULL AND usesysid IS NOT NULL)`
+'InUse', pg_catalog.count(*) FILTER (WHERE datid IS NOT NULL AND usesysid IS NOT NULL)`
 
 // Connections is how many the server allows to ordinary roles, and how many it has.
 type Connections struct{ Allowed, InUse int }

@@ -1,0 +1,47 @@
+# What many nodes' polls cost the server
+
+## The problem
+
+With 48 nodes, a profile of the server gave 18% to the nodes' own questions. Three of them read something of every connection, and each node asks for itself.
+With 400 idle connections on PostgreSQL 18, a prepared call takes this much of its backend's CPU:
+
+| Call | µs |
+|---|---|
+| `SELECT 1` | 16 |
+| The server's count of written rows | 36 |
+| `pg_lock_status()` | 227 |
+| `pg_stat_get_activity(NULL)` | 1,074 |
+| The same for one process | 480 |
+| `pg_stat_get_backend_idset()` with one wait event each | 607 |
+
+I had hoped to read only the busy backends. But any of these functions first copies the state of all, so that saves half at most.
+
+## What was built
+
+| Poll | Change |
+|---|---|
+| The look at the locks | A look that finds nobody waiting for long lasts until somebody could be: 600 ms in place of 200. It foresees exactly as much |
+| The load | The count of rows is read as before. The wait events are counted only if flushes were fighting, after 100 ms of the server's work for this node, or 20 times a second by all nodes together |
+| The census | One pass over the connections in place of two. All nodes together already took about 30 a second at most |
+
+48 nodes with 3,000 rows/s, all on four cores of a busy machine. These are calls and ms of execution in each second, from `pg_stat_statements`, in two alternating runs. Waits for a core are in the times.
+
+| | Calls before | After | ms before | After |
+|---|---|---|---|---|
+| The look | 96; 71 | 35; 36 | 36; 20 | 13; 11 |
+| The load | 45; 46 | 46; 45 | 86; 84 | 30; 27 |
+| The census | 20; 19 | 20; 20 | 109; 96 | 45; 41 |
+
+## What still grows
+
+The load and the census no longer grow with the nodes, but in an overload, when each node counts at every reading as before. The look does: a node with batches looks 1.7 times a second.
+For 100 nodes on 400 connections that should be 50 ms a second. These would end it, and were judged on paper:
+
+| Design | Why not |
+|---|---|
+| Between rare looks, every batch waits only 1 ms for a lock | The statement that sets that costs each flush 20 to 30 µs. From about 1,000 flushes a second that is more than the looks of 48 nodes, and harmless waits would roll batches back |
+| One node looks, and holds an advisory lock named after the time while all is clear | Such locks are of one database, and any role can take one and blind the others. A flush backend may also become a client's |
+| One node looks, and tells by `NOTIFY` | Each is a commit, so an idle server would write, and silence would prove nothing |
+| One node looks, and the others ask it | Nodes need not reach each other today, and one that is paused would leave all blind |
+
+A health check reads nothing of other connections. It is six short statements, between two and four times a second for each node.
