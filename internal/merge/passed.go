@@ -51,7 +51,7 @@ func (l *passedLog) open(key passedKey) *atomic.Int64 {
 		l.counts = map[passedKey]*atomic.Int64{}
 	}
 	if l.counts[key] == nil {
-		makeRoom(l.counts, maxPassed, (*atomic.Int64).Load)
+		MakeRoom(l.counts, maxPassed, (*atomic.Int64).Load)
 		l.counts[key] = new(atomic.Int64)
 	}
 	return l.counts[key]

@@ -45,21 +45,21 @@ const maxStats = 10_000
 
 // of returns the counts of a statement. When the log is full, it forgets those with the fewest rows.
 func (l *statsLog) of(login backend.Login, table, sql string) *shapeStats {
-	key := ShapeInfo{Database: login.Database, User: login.User, Table: table, Statement: withoutValues(sql)}
+	key := ShapeInfo{Database: login.Database, User: login.User, Table: table, Statement: WithoutValues([]byte(sql), sqltext.Dialect{StandardStrings: true})}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.byName == nil {
 		l.byName = map[ShapeInfo]*shapeStats{}
 	}
 	if l.byName[key] == nil {
-		makeRoom(l.byName, maxStats, func(s *shapeStats) int64 { return s.rows.Load() })
+		MakeRoom(l.byName, maxStats, func(s *shapeStats) int64 { return s.rows.Load() })
 		l.byName[key] = new(shapeStats)
 	}
 	return l.byName[key]
 }
 
-// makeRoom drops the half of a full map that counts least.
-func makeRoom[K comparable, V any](m map[K]V, limit int, count func(V) int64) {
+// MakeRoom drops the half of a full map that counts least.
+func MakeRoom[K comparable, V any](m map[K]V, limit int, count func(V) int64) {
 	if len(m) < limit {
 		return
 	}
@@ -88,10 +88,10 @@ func (e *Engine) Shapes() []ShapeInfo {
 	return list
 }
 
-// withoutValues masks the literals that lifting leaves in a statement.
-func withoutValues(sql string) string {
+// WithoutValues masks the literals that lifting leaves in a statement.
+func WithoutValues(text []byte, d sqltext.Dialect) string {
 	var out strings.Builder
-	lexer, copied := sqltext.NewLexer([]byte(sql), sqltext.Dialect{StandardStrings: true}), 0
+	sql, lexer, copied := string(text), sqltext.NewLexer(text, d), 0
 	for t := lexer.Next(); t.Kind != sqltext.EOF; t = lexer.Next() {
 		if t.Kind == sqltext.String || t.Kind == sqltext.BitString || t.Kind == sqltext.Number || t.Kind == sqltext.Invalid {
 			out.WriteString(sql[copied:t.Start] + "?")

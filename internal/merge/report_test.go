@@ -1,9 +1,13 @@
 package merge
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+)
 
 func TestReportedStatementsHoldNoValues(t *testing.T) {
-	got := withoutValues(`insert into t values ($1) on conflict (k) do update set a = 'secret', b = 42`)
+	got := WithoutValues([]byte(`insert into t values ($1) on conflict (k) do update set a = 'secret', b = 42`), sqltext.Dialect{StandardStrings: true})
 	if want := `insert into t values ($1) on conflict (k) do update set a = ?, b = ?`; got != want {
 		t.Fatalf("got %s", got)
 	}

@@ -25,7 +25,7 @@ func (s *scanner) command(c cursor) {
 		return
 	}
 	verb, rest := c.word(), *c.next()
-	if s.detail != nil {
+	if s.Kinds |= steers; s.detail != nil {
 		s.unusual("has the command " + strings.ToUpper(verb))
 	}
 	switch verb {

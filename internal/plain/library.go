@@ -58,6 +58,7 @@ func (w *walk) callC(f *function, t *trigger) {
 	case believed && f.Volatility == catalog.Immutable || f.Internal || f.Extension == "unaccent":
 	case believed && f.Volatility != catalog.Volatile || computingLibrary.MatchString(library):
 		w.behave(w.where, conduct{kinds: varies})
+		w.noteSolitary(w.where)
 	case f.Result == triggerOID && (bookkeepingLibrary.MatchString(library) || library == "temporal_tables" && w.keepHistory(t)):
 		w.behave(w.where, conduct{kinds: varies | Writes})
 	default:

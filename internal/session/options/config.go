@@ -20,6 +20,8 @@ type Config struct {
 	// a server connection, and merges nothing. List the roles of tools that meet a limit of sharing. See journal/process-ids.md.
 	OwnBackend     []string `name:"own-backend" placeholder:"ROLE" reload:"" help:"Roles whose clients each get a backend at login and keep it, as in session pooling; * stands for all. Each takes a pin, and none of their writes merge."`
 	PlainFunctions []string `name:"plain-functions" placeholder:"FUNCTION" reload:"" help:"Functions that you vouch for, each as name or schema.name: they leave nothing in the session, do not lower synchronous_commit, and use pg_backend_pid() only to log it. That function may be named too."`
+
+	Convoy Convoy `embed:""`
 }
 
 const maxRoleName = 63
@@ -38,7 +40,7 @@ func (c Config) Validate() error {
 	case slices.ContainsFunc(c.OwnBackendRoles(), func(role string) bool { return role == "" || len(role) > maxRoleName }):
 		return errors.New("own-backend: each role's name must have from 1 to 63 bytes")
 	}
-	return nil
+	return c.Convoy.Validate()
 }
 
 // MaxMessage returns max-message-mb in bytes.

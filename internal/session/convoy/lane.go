@@ -1,0 +1,194 @@
+package convoy
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/convoy/form"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
+	"github.com/pgcarpool/pgcarpool/internal/session/request"
+)
+
+// lane is where the reads of one login and set of settings wait for a convoy.
+type lane struct {
+	depot     *Depot
+	id        uint64
+	key       laneKey
+	dialect   sqltext.Dialect
+	timeout   time.Duration // for each read
+	newDriver func() Driver
+	members   int // under depot.mu
+	forms     forms
+	question  question
+
+	crowd    atomic.Int32 // the reads that are under way, here or passing through
+	timedAt  atomic.Int64 // the plain.Moment of the last convoy that timed its forms
+	shakenAt atomic.Int64 // and of the last look that found a change
+
+	mu       sync.Mutex
+	waiting  []*read
+	convoys  int          // under way, or waiting for a backend
+	starting int          // of those, the ones that have yet to take their reads
+	lastAt   plain.Moment // when one last began, or took its reads
+	timed    bool         // a timer will look at the lane
+	idle     []*trip
+}
+
+const (
+	maxReads   = 64 // in one convoy
+	maxConvoys = 64
+	// overdue is how long a read waits for company while others are under way.
+	overdue = 2 * time.Millisecond
+)
+
+var laneIDs atomic.Uint64
+
+func newLane(d *Depot, key laneKey, c Client) *lane {
+	env := c.Env()
+	q := &lane{depot: d, id: laneIDs.Add(1), key: key, dialect: env.Dialect, timeout: d.cfg.Timeout, newDriver: c.Drivers()}
+	if env.StatementTimeout > 0 {
+		q.timeout = min(q.timeout, env.StatementTimeout)
+	}
+	q.forms.lane = q
+	return q
+}
+
+// formOf returns that of a request's statement, or nil. A Query's values are then in key.
+func (q *lane) formOf(req *request.Request, st *prepared.Statement, key *form.Key) *form.Form {
+	switch {
+	case req.Simple:
+		if !key.Lift(st.SQL, q.dialect) {
+			return nil
+		}
+	case st.Form != nil && st.Form.Lane == q.id:
+		return st.Form
+	default:
+		key.Set(st.SQL, st.Params())
+	}
+	f := q.forms.find(key.Bytes)
+	if st.Desc != nil { // so its types will not change
+		st.Form = f
+	}
+	return f
+}
+
+func (q *lane) add(r *read) {
+	q.crowd.Add(1)
+	if r.trial {
+		go q.try(r)
+		return
+	}
+	q.mu.Lock()
+	q.waiting = append(q.waiting, r)
+	t := q.reserve(r.arrived)
+	if q.mu.Unlock(); t != nil {
+		go q.run(t)
+	}
+}
+
+// reserve returns the trip of a convoy that should leave now, or nil. The more are under way, the more reads it must have. It needs q.mu.
+func (q *lane) reserve(now plain.Moment) *trip {
+	if len(q.waiting) == 0 {
+		return nil
+	}
+	wait := overdue
+	if q.starting > 0 { // which takes these reads, unless its backend is stuck
+		wait = q.depot.cfg.Patience()
+	} else if len(q.waiting) >= min(q.convoys*q.convoys, maxReads) {
+		wait = 0
+	}
+	if wait > 0 && now-q.lastAt < plain.Moment(wait) || q.convoys >= maxConvoys {
+		if !q.timed {
+			q.timed = true
+			time.AfterFunc(overdue, q.onTimer)
+		}
+		return nil
+	}
+	q.convoys, q.starting, q.lastAt = q.convoys+1, q.starting+1, now
+	return q.takeTrip()
+}
+
+// takeTrip needs q.mu.
+func (q *lane) takeTrip() (t *trip) {
+	last := len(q.idle) - 1
+	if last < 0 {
+		return &trip{lane: q}
+	}
+	t, q.idle = q.idle[last], q.idle[:last]
+	return t
+}
+
+func (q *lane) onTimer() {
+	q.mu.Lock()
+	q.timed = false
+	if q.convoys >= maxConvoys || q.starting > 0 { // nobody else may look at them for long
+		q.takeWhile(func(r *read) bool { return r.state.Load() == abandoned }, nil)
+	}
+	t := q.reserve(plain.Now())
+	q.mu.Unlock()
+	q.run(t)
+}
+
+// run drives one convoy after another, while they are due.
+func (q *lane) run(t *trip) {
+	for t != nil {
+		again := t.drive(q.load)
+		q.mu.Lock()
+		q.waiting, q.convoys, q.idle = slices.Insert(q.waiting, 0, again...), q.convoys-1, append(q.idle, t)
+		t = q.reserve(plain.Now())
+		q.mu.Unlock()
+	}
+}
+
+// try drives a read that is on trial.
+func (q *lane) try(r *read) {
+	q.mu.Lock()
+	t := q.takeTrip()
+	q.mu.Unlock()
+	for len(t.drive(func(reads []*read, _ bool) []*read { return append(reads, r) })) > 0 {
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.idle = append(q.idle, t)
+}
+
+// load appends the reads of a convoy that has got its backend, so that those which came meanwhile still join it. If it has got
+// none, they all pass through.
+func (q *lane) load(reads []*read, leased bool) []*read {
+	var cost time.Duration
+	var n, size int
+	now := plain.Now()
+	q.mu.Lock()
+	reads = q.takeWhile(func(r *read) bool {
+		n, cost, size = n+1, cost+r.form.Cost(), size+len(r.bind)+readOverhead
+		return !leased || n == 1 || n <= maxReads && cost <= q.depot.cfg.Budget() && size <= relay.MaxAhead/2
+	}, reads)
+	q.starting, q.lastAt = q.starting-1, now
+	t := q.reserve(now)
+	if q.mu.Unlock(); t != nil {
+		go q.run(t)
+	}
+	return reads
+}
+
+// readOverhead is about what a read's messages add to its Bind.
+const readOverhead = 64
+
+// takeWhile moves waiting reads to a list, and drops those that are abandoned. It needs q.mu.
+func (q *lane) takeWhile(takes func(*read) bool, list []*read) []*read {
+	n := 0
+	for ; n < len(q.waiting) && takes(q.waiting[n]); n++ {
+		if r := q.waiting[n]; r.state.Load() == abandoned {
+			q.crowd.Add(-1)
+		} else {
+			list = append(list, r)
+		}
+	}
+	q.waiting = slices.Delete(q.waiting, 0, n)
+	return list
+}
