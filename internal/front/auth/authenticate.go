@@ -65,12 +65,15 @@ func (a *attempt) authenticate(ctx context.Context, login backend.Login, console
 // examine decides on a login, and returns what the decision rested on.
 func (a *attempt) examine(ctx context.Context, judge authority, login backend.Login, allowed method) (found findings, err error) {
 	found.system, found.at = a.realm.db.System(), time.Now()
+	if allowed == byCertificate {
+		return a.examineCertified(ctx, judge, login, found)
+	}
 	admission, err := judge.try(ctx, login)
-	found.asked, found.defaults, found.warnings = admission.Method, admission.Defaults, admission.Warnings
+	found.take(admission)
 	var withheld error
 	if refusal, ok := errors.AsType[*backend.Refusal](err); ok && refusal.Late {
-		// The database trusts the proxy and has said more than a stranger may hear yet.
-		found.asked, withheld = backend.Trust, err
+		// The database has admitted the proxy, and has said more than a stranger may hear yet.
+		found.asked, withheld = cmp.Or(refusal.Method, backend.Trust), err
 	} else if err != nil {
 		return found, err
 	}

@@ -128,7 +128,7 @@ func (l stampedAuthority) try(ctx context.Context, login backend.Login) (logins.
 	}
 	key := stamped[backend.Login]{login, l.stamp}
 	admission, err := l.logins.Get(ctx, key)
-	admits := err == nil && (admission.Method == backend.Trust || !login.Secret.IsZero())
+	admits := err == nil && (admission.Method == backend.Trust || admission.Supplied || !login.Secret.IsZero())
 	if admits && (login.Secret.IsText() || !l.stamp.Rights.Known()) {
 		return l.logins.GetSince(ctx, key, l.arrived)
 	}

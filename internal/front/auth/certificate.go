@@ -18,17 +18,22 @@ type certificate struct {
 	tls     *tls.Config
 	binding []byte // its channel binding data
 
-	certFile, keyFile string
-	pair              tls.Certificate
-	read              time.Time
+	certFile, keyFile, clientsFile string
+	pair                           tls.Certificate
+	read                           time.Time
 }
 
-func readCertificate(certFile, keyFile string) (certificate, error) {
+func readCertificate(certFile, keyFile, clientsFile string) (certificate, error) {
 	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
 	if err != nil {
 		return certificate{}, fmt.Errorf("tls-cert and tls-key: %w", err)
 	}
-	return certificate{serverTLS(&pair), password.Binding(pair.Leaf), certFile, keyFile, pair, time.Now()}, nil
+	config := serverTLS(&pair)
+	if clientsFile != "" {
+		config.ClientAuth = tls.VerifyClientCertIfGiven
+		config.ClientCAs, err = readAuthorities(clientsFile)
+	}
+	return certificate{config, password.Binding(pair.Leaf), certFile, keyFile, clientsFile, pair, time.Now()}, err
 }
 
 // freshPolicy returns the policy with the certificate that its files have now. While they do not make a pair, the old one stays.
@@ -40,9 +45,9 @@ func (g *Gate) freshPolicy() *policy {
 	defer g.rereading.Unlock()
 	fresh := *old
 	fresh.read = time.Now()
-	if now, err := readCertificate(old.certFile, old.keyFile); err != nil {
+	if now, err := readCertificate(old.certFile, old.keyFile, old.clientsFile); err != nil {
 		g.log.Warn("cannot read the certificate again; the earlier one stays in use", "error", err)
-	} else if !slices.EqualFunc(now.pair.Certificate, old.pair.Certificate, bytes.Equal) {
+	} else if !slices.EqualFunc(now.pair.Certificate, old.pair.Certificate, bytes.Equal) || !now.tls.ClientCAs.Equal(old.tls.ClientCAs) {
 		fresh.certificate = now
 		g.log.Info("the certificate has changed", "expires", now.pair.Leaf.NotAfter)
 	}

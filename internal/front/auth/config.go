@@ -9,6 +9,7 @@ import (
 type Config struct {
 	TLSCert      string        `name:"tls-cert" reload:"" help:"PEM file with the certificate chain that clients are shown. Without it TLS is not offered."`
 	TLSKey       string        `name:"tls-key" reload:"" help:"PEM file with the certificate's private key."`
+	TLSClientCA  string        `name:"tls-client-ca" reload:"" help:"PEM file with the authorities that sign clients' certificates, for host rules with the method cert."`
 	HBAFile      string        `name:"hba-file" reload:"" help:"File of host rules in the style of pg_hba.conf. Without it a client needs a password, unless it is on loopback, the database trusts the proxy, the role has none, and no setting shows a balancer."`
 	Balancers    []string      `name:"proxy-protocol-from" placeholder:"NETWORK" reload:"" help:"Addresses or networks of the balancers that name their clients by the PROXY protocol, version 1 or 2. Connections from them must have that header, and no others may."`
 	Query        string        `name:"auth-query" help:"Query that returns the stored password of role $1 in its last column, or 'none' if it has none. A role for which it returns nothing is kept out. Without it pg_authid is read, if the upstream URL's user may."`
@@ -24,6 +25,8 @@ func (c Config) Validate() error {
 	switch {
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return errors.New("tls-cert and tls-key: give both or neither")
+	case c.TLSClientCA != "" && c.TLSCert == "":
+		return errors.New("tls-client-ca: give tls-cert and tls-key too")
 	case c.LoginTimeout <= 0:
 		return errors.New("login-timeout: must be above zero")
 	}

@@ -18,6 +18,7 @@ const consoleGrace = 15 * time.Minute
 // findings are the answers on which a login was admitted. As an authority they admit that login again.
 type findings struct {
 	asked    backend.Method
+	supplied bool // the node needs no client's secret for the role
 	stored   storedPassword
 	secret   backend.Secret
 	defaults *backend.Defaults
@@ -27,11 +28,15 @@ type findings struct {
 	at       time.Time
 }
 
+func (f *findings) take(a logins.Admission) {
+	f.asked, f.supplied, f.defaults, f.warnings = a.Method, a.Supplied, a.Defaults, a.Warnings
+}
+
 func (f *findings) try(_ context.Context, login backend.Login) (logins.Admission, error) {
 	if !login.Secret.IsZero() && login.Secret != f.secret {
 		return logins.Admission{}, errUnchecked
 	}
-	return logins.Admission{Method: f.asked}, nil
+	return logins.Admission{Method: f.asked, Supplied: f.supplied}, nil
 }
 
 func (f *findings) lookUp(context.Context, string) (storedPassword, error) {
@@ -148,7 +153,8 @@ func (f *findings) refutedBy(admission logins.Admission, err error) bool {
 		return refused && refusal.Bars()
 	}
 	replaced := f.defaults != nil && f.defaults.SameDatabase(admission.Defaults) && !f.defaults.SameLogin(admission.Defaults)
-	return replaced || f.secret.IsZero() && admission.Method != backend.Trust
+	needsNone := admission.Method == backend.Trust || f.supplied && admission.Supplied
+	return replaced || f.secret.IsZero() && !needsNone
 }
 
 // consoleMemory holds each role's last console login.

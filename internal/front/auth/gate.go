@@ -267,6 +267,9 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 	if client.Replication = s.replication; s.replication != backend.NoReplication {
 		client.Login = login
 	} else if !to.console {
+		if found.supplied { // so a change of the password does not concern this client
+			login.Secret, found.asked = backend.Secret{}, backend.Trust
+		}
 		if err := a.realm.db.Prove(ctx, login, found.asked); err != nil {
 			return nil, nil, err
 		}
@@ -281,7 +284,8 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 	} else {
 		client.revoked = func(ctx context.Context) bool {
 			allowed := a.gate.policy.Load().rulesFor(to.db, a.balanced).match(a.origin)
-			return allowed == reject || found.secret.IsZero() && allowed < byTrust || to.dismisses(ctx, s.user, &found)
+			certified := allowed == byCertificate && a.checkCertificate() == nil
+			return allowed == reject || !certified && (allowed == byCertificate || found.secret.IsZero() && (allowed < byTrust || found.supplied)) || to.dismisses(ctx, s.user, &found)
 		}
 	}
 	return client, nil, a.send(&pgproto3.AuthenticationOk{})

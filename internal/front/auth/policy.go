@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"os"
@@ -34,9 +35,12 @@ func (c Config) load() (*policy, error) {
 			return nil, fmt.Errorf("hba-file: %w", err)
 		}
 	}
+	if c.TLSClientCA == "" && slices.ContainsFunc(p.rules, func(r rule) bool { return r.method == byCertificate }) {
+		return nil, errors.New("hba-file: the method cert needs tls-client-ca")
+	}
 	if c.TLSCert != "" {
 		var err error
-		if p.certificate, err = readCertificate(c.TLSCert, c.TLSKey); err != nil {
+		if p.certificate, err = readCertificate(c.TLSCert, c.TLSKey, c.TLSClientCA); err != nil {
 			return nil, err
 		}
 		if from, till, now := p.pair.Leaf.NotBefore, p.pair.Leaf.NotAfter, time.Now(); now.Before(from) || now.After(till) {

@@ -121,7 +121,9 @@ func parseRule(fields []field) (r rule, err error) {
 	if index < 0 {
 		return r, fmt.Errorf("method %q is not one of %s", fields[4], strings.Join(methodNames, ", "))
 	}
-	r.method = method(index)
+	if r.method = method(index); r.method == byCertificate && kind != "hostssl" {
+		return r, errors.New("method cert needs the type hostssl")
+	}
 	return r, nil
 }
 

@@ -11,7 +11,8 @@ import (
 type method uint8
 
 const (
-	reject method = iota
+	reject        method = iota
+	byCertificate        // and in no other way
 	byScram
 	byMD5
 	byPassword
@@ -21,7 +22,7 @@ const (
 	byNearness
 )
 
-var methodNames = []string{reject: "reject", byScram: "scram-sha-256", byMD5: "md5", byPassword: "password", byTrust: "trust"}
+var methodNames = []string{reject: "reject", byCertificate: "cert", byScram: "scram-sha-256", byMD5: "md5", byPassword: "password", byTrust: "trust"}
 
 // origin is what rules are matched against.
 type origin struct {

@@ -31,6 +31,7 @@ type Config struct {
 	HTTP    string   `name:"http" default:"127.0.0.1:9432" help:"Address of /readyz, /healthz and /metrics, which ask for no password."`
 	Pprof   bool     `name:"pprof" reload:"" help:"Also serve Go's profiles, under /debug/pprof/."`
 	Users   []string `name:"admin-users" placeholder:"ROLE" reload:"" help:"Roles that may use the console. Without it, only the upstream URL's user may."`
+	Viewers []string `name:"stats-users" placeholder:"ROLE" reload:"" help:"Roles that may use only the console's SHOW commands."`
 	NoMerge []string `name:"no-merge" placeholder:"TABLE" reload:"" group:"Merging" help:"Tables and functions whose writes pass through, each as name or schema.name, in the catalog's spelling and unquoted; * is all."`
 }
 
@@ -39,7 +40,7 @@ func (c Config) Validate() error {
 	if _, _, err := net.SplitHostPort(c.HTTP); err != nil {
 		return fmt.Errorf("http: %w", err)
 	}
-	for setting, names := range map[string][]string{"admin-users": c.Users, "no-merge": c.NoMerge} {
+	for setting, names := range map[string][]string{"admin-users": c.Users, "stats-users": c.Viewers, "no-merge": c.NoMerge} {
 		if i := slices.IndexFunc(names, malformed); i >= 0 {
 			return fmt.Errorf("%s: %q is empty, or has quotes or surrounding space", setting, names[i])
 		}

@@ -69,12 +69,21 @@ func (c *console) isAdmin() bool {
 	return slices.Contains(admins, c.user) || len(admins) == 0 && c.isOwnUser()
 }
 
+func (c *console) isViewer() bool { return slices.Contains(c.upstreams[0].cfg.Load().Viewers, c.user) }
+
+// isRescuer reports whether the role may name the primary, since no other role may be able to log in.
+func (c *console) isRescuer() bool { return c.isOwnUser() && c.upstreams[0].Backends.AwaitsOperator() }
+
+func (c *console) mayRun(cmd *command) bool {
+	return c.isAdmin() || cmd.show != nil && c.isViewer() || cmd.name == "USE" && c.isRescuer()
+}
+
 func (c *console) authorize() bool {
 	if c.upstreams[0].outdated.Load() {
 		c.out = wire.Fatalf("57P01", "this console is from before an upgrade, and its settings are out of date; connect again").Append(c.out)
 		return false
 	}
-	if c.isAdmin() || c.isOwnUser() && c.upstreams[0].Backends.AwaitsOperator() { // no other role may be able to log in
+	if c.isAdmin() || c.isViewer() || c.isRescuer() {
 		return true
 	}
 	c.admin.log.Warn("console refused", "user", c.user)
@@ -155,8 +164,8 @@ func (c *console) query(ctx context.Context, body []byte) error {
 }
 
 func (c *console) run(ctx context.Context, cmd invocation) error {
-	if !c.isAdmin() && cmd.name != "USE" {
-		return wire.Errorf("42501", "role %q may send only USE to the pgcarpool console (admin-users)", c.user)
+	if !c.mayRun(cmd.command) {
+		return wire.Errorf("42501", "role %q may not send %s to the pgcarpool console (admin-users)", c.user, cmd.name)
 	} else if cmd.act != nil {
 		c.admin.log.Info("console command", "user", c.user, "command", cmd.name, "table", cmd.table, "upstream", cmd.upstream, "pid", cmd.pid, "address", cmd.address)
 	}

@@ -22,7 +22,8 @@ var upstreamName = regexp.MustCompile(`^[a-z][a-z0-9_]{0,39}$`)
 
 // uninherited are the settings that name something in one cluster, so that a section does not take them from the top level.
 var uninherited = []string{
-	"upstream", "upstream-password-file", "standby", "databases", "auth-query", "admin-users",
+	"upstream", "upstream-password-file", "standby", "databases", "auth-query", "admin-users", "stats-users",
+	"backend-password-roles", "backend-password-dir", "backend-password-command",
 	"plain-functions", "own-backend", "share-transaction", "share-lsn",
 }
 

@@ -45,7 +45,9 @@ func (d *Dialer) dialHost(ctx context.Context, t *target, h host, login Login, k
 			return dialIn(t, login)
 		})
 	}
-	if kind == Own && login.User == t.own.User {
+	if t.supplied.Covers(login.User) {
+		return d.dialSupplied(ctx, t.supplied, h, login, kind, dial)
+	} else if kind == Own && login.User == t.own.User {
 		return h.password.logIn(login, d.reportingRefusals(h, dial))
 	}
 	return dial(login)

@@ -3,13 +3,12 @@ package backend
 import (
 	"errors"
 	"fmt"
-	"os"
-	"strings"
 	"sync/atomic"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/conninfo"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/credential"
 )
 
 // ownPassword is that of the proxy's own login at one host.
@@ -22,7 +21,7 @@ type ownPassword struct {
 func newOwnPassword(file string, info *conninfo.Info, h conninfo.Host) (*ownPassword, error) {
 	p := &ownPassword{read: func() (string, error) { return info.Password(h) }, source: "the password of upstream"}
 	if file != "" {
-		p.read, p.source = func() (string, error) { return readPassword(file) }, "upstream-password-file"
+		p.read, p.source = func() (string, error) { return credential.ReadFile(file) }, "upstream-password-file"
 	}
 	text, err := p.read()
 	if err != nil {
@@ -101,36 +100,8 @@ func (p *ownPassword) explain(e *wire.Error, user, text string) *wire.Error {
 		return wire.Fatalf(e.Code, `the database asks for the password of user "%s", and none is set; `+
 			"give it in the upstream URL or in upstream-password-file", user)
 	}
-	if oddity := oddityOf(text); oddity != "" {
+	if oddity := credential.Oddity(text); oddity != "" {
 		return wire.Fatalf(e.Code, "%s; note that %s %s", e.Message, p.source, oddity)
 	}
 	return e
-}
-
-// readPassword takes a file byte for byte, but for the line breaks at its end.
-func readPassword(path string) (string, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return "", err
-	}
-	secret := strings.TrimRight(string(text), "\r\n")
-	if strings.Contains(secret, "\x00") {
-		return "", errors.New("it has a zero byte, as text in UTF-16 does and no password can; save it as UTF-8")
-	}
-	return secret, nil
-}
-
-// oddityOf names what a password may have, but an editor does not show. It returns "" if there is nothing.
-func oddityOf(secret string) string {
-	switch {
-	case strings.HasPrefix(secret, "\uFEFF"):
-		return "begins with a byte order mark"
-	case strings.ContainsAny(secret, "\r\n"):
-		return "has more than one line"
-	case strings.TrimSpace(secret) != secret:
-		return "begins or ends with white space"
-	case strings.HasPrefix(secret, `"`) && strings.HasSuffix(secret, `"`):
-		return "is in quotes, which count"
-	}
-	return ""
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/conninfo"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/credential"
 )
 
 // Secret is a password, an md5 hash or SCRAM keys. The zero Secret is none.
@@ -38,6 +39,7 @@ type target struct {
 	standby        bool // a standby is wanted in place of the primary
 	directTLS      bool
 	channelBinding string
+	supplied       *credential.Source
 
 	source Config
 }
@@ -48,7 +50,7 @@ func (c Config) resolve() (*target, error) {
 		return nil, fmt.Errorf("upstream: %w", err)
 	}
 	t := &target{
-		source: c,
+		source: c, supplied: credential.NewSource(c.Supplied, c.ConnectTimeout),
 		own:    Login{Database: info.Database, User: info.User},
 		params: info.Settings, directTLS: info.DirectTLS, channelBinding: info.ChannelBinding, standby: c.Standby,
 	}

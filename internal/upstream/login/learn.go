@@ -28,7 +28,7 @@ func (a *Account) Learn(o Opening, now time.Time) (adopted bool) {
 	if !o.Slot.Kind().ServesClients() { // or its vetting has done that
 		a.NoteGap(o.Slot, now)
 	}
-	if a.NoteMethod(conn.Method); a.checked {
+	if a.NoteMethod(conn.AskedOfClients()); a.checked {
 		if adopted = o.Brought; adopted {
 			a.secret, a.heard = o.Secret, backend.Secret{}
 		}
@@ -36,6 +36,9 @@ func (a *Account) Learn(o Opening, now time.Time) (adopted bool) {
 		a.standing.Require(a.secret)
 	} else {
 		a.standing.Accept(backend.Secret{}, opened)
+	}
+	if conn.Supplied { // or the next backend would try a client's
+		a.secret = backend.Secret{}
 	}
 	a.standing.NoteDefault(conn.Defaults.ReadOnly(), opened)
 	a.EvictFallen(now)

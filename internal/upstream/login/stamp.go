@@ -17,6 +17,7 @@ import (
 // Admission is how the server admitted a login.
 type Admission struct {
 	Method     backend.Method
+	Supplied   bool              // the node has the role's password by itself
 	Identified bool              // it asked for nothing, but perhaps only because of who the proxy is
 	Defaults   *backend.Defaults // for the client's backend.Login
 	Warnings   string            // the messages that it sent with its consent, such as of a password that will soon expire

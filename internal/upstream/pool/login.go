@@ -61,7 +61,10 @@ func (p *Pool) Verify(ctx context.Context, login backend.Login, before logins.St
 		return logins.Admission{}, err
 	}
 	conn := lease.Conn
-	admission := logins.Admission{Method: conn.Method, Defaults: lease.slot.Defaults(), Warnings: conn.Warnings, Identified: conn.Identified}
+	admission := logins.Admission{Method: conn.Method, Supplied: conn.Supplied, Defaults: lease.slot.Defaults(), Warnings: conn.Warnings, Identified: conn.Identified}
+	if conn.Supplied { // or the account would keep it
+		login.Secret = backend.Secret{}
+	}
 	asksRules := conn.Method == backend.Trust && !conn.TellsIdentity()
 	if own := p.Own(); login.User == own.User && login.Database == own.Database && conn.Param("is_superuser") == "off" && p.unused(login) {
 		conn.Quit() // mostly for the console, and all nodes share this role's connection limit
