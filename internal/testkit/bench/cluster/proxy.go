@@ -122,7 +122,10 @@ func (p *Proxy) Signal(signal syscall.Signal) error {
 }
 
 // Upgrade returns once a new process takes the proxy's connections.
-func (p *Proxy) Upgrade(ctx context.Context) error {
+func (p *Proxy) Upgrade(ctx context.Context) error { return p.Console(ctx, "UPGRADE") }
+
+// Console sends a command as the user in upstream.
+func (p *Proxy) Console(ctx context.Context, command string) error {
 	config, err := pgconn.ParseConfig(p.options.Upstream)
 	if err != nil {
 		return err
@@ -134,7 +137,7 @@ func (p *Proxy) Upgrade(ctx context.Context) error {
 		return err
 	}
 	defer console.Close(ctx)
-	return console.Exec(ctx, "UPGRADE").Close()
+	return console.Exec(ctx, command).Close()
 }
 
 // Stop asks the process to drain, and waits for its end.

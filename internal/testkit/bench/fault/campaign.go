@@ -74,7 +74,8 @@ func Run(ctx context.Context, c Config, progress io.Writer) (*Result, error) {
 		return newResult(), err
 	}
 	return campaign(&c, progress, 1, func(r round) (*Result, error) {
-		s := &site{config: &c}
+		s := &site{config: &c, footing: drawFooting(r)}
+		fmt.Fprintf(progress, "upstream-fenced is %t, and track_commit_timestamp %t\n", s.fenced, s.tracks)
 		result, err := s.play(ctx, r)
 		return result, errors.Join(err, s.stop())
 	})

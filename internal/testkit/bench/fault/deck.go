@@ -48,9 +48,11 @@ var kinds = []kind{
 	{"long partition", silencesLinks, false, atLength(losePackets(1))},
 	{"packet loss", silencesLinks, false, briefly(losePackets(0.1))},
 	{"delay", slowsNode, false, briefly((*site).delay)},
-	{"primary crashed", breaksPrimary, false, (*site).crashPrimary},
+	crash,
 	{"standby promoted", breaksPrimary, false, (*site).promote},
 }
+
+var crash = kind{"primary crashed", breaksPrimary, false, (*site).crashPrimary}
 
 // silentFailover takes the place of the last kind in every other round, which has only one standby.
 var silentFailover = kind{"primary silent, standby promoted", silencesPrimary, false, (*site).promoteInSilence}
@@ -64,7 +66,8 @@ type event struct {
 	node     int
 	from, to time.Duration
 	undone   time.Duration
-	alone    bool // the primary had no standby, by which a node could tell that a crash has lost nothing
+	unproved bool // no node can tell that the primary's next run has lost nothing
+	unsealed bool // nor that it has anything, so no client may stay
 }
 
 func (s *site) shuffle() (deck []kind) {
@@ -100,7 +103,9 @@ func (s *site) deal(ctx context.Context, run *load.Run) ([]event, error) {
 		if err != nil {
 			return nil, fmt.Errorf("before fault %d (%s): %w", len(events)+1, k.name, err)
 		}
-		e := event{kind: k, alone: s.standby == nil, node: n.index, from: time.Since(run.Began())}
+		e := event{kind: k, node: n.index, from: time.Since(run.Began())}
+		e.unsealed = !s.tracks && k.name == crash.name
+		e.unproved = e.unsealed || s.standby == nil || !s.tracks && k.name == fullDisk.name
 		if err = k.inject(s, ctx, n); err == nil {
 			e.undone = time.Since(run.Began())
 			err = s.awaitRecovery(ctx, run)
@@ -160,11 +165,16 @@ func atLength(fault lasting) func(*site, context.Context, *node) error {
 	return func(s *site, ctx context.Context, n *node) error { return fault(s, ctx, n, s.config.Outage) }
 }
 
-func (s *site) kill(ctx context.Context, n *node) error { return n.Restart(ctx) }
+func (s *site) kill(ctx context.Context, n *node) error {
+	n.Kill()
+	named := make(chan error, 1)
+	go func() { named <- s.namePrimary(ctx, n) }()
+	return errors.Join(n.Restart(ctx), <-named)
+}
 
 func (s *site) drain(ctx context.Context, n *node) error {
 	n.Stop()
-	return n.Restart(ctx)
+	return s.kill(ctx, n)
 }
 
 // upgrade leaves clients on both processes, for the faults that follow.
@@ -233,7 +243,21 @@ func (s *site) crashPrimary(ctx context.Context, _ *node) error {
 	if err := s.primary.Crash(); err != nil {
 		return err
 	}
-	return s.primary.Restart(ctx)
+	err := s.primary.Restart(ctx)
+	for _, n := range s.nodes {
+		err = errors.Join(err, s.namePrimary(ctx, n))
+	}
+	return err
+}
+
+// namePrimary is the operator's part while a lost primary is silent, if a node or its server has restarted. At no other fault may a node need that.
+// Nodes cannot vouch for each other here, since each has its own addresses for the servers.
+func (s *site) namePrimary(ctx context.Context, n *node) error {
+	if s.fenced || s.standby != nil {
+		return nil
+	}
+	use := fmt.Sprintf("USE %q", n.hosts[slices.Index(s.servers, s.primary)])
+	return await(ctx, "a node to take USE", func(ctx context.Context) error { return n.Console(ctx, use) })
 }
 
 // promote loses the primary for good. The rest of the round has no standby.

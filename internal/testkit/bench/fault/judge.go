@@ -65,7 +65,7 @@ func (e event) explains(f failure) bool {
 // dismisses reports whether the node has ended a client that a crash may have misled, while its request waited there.
 // A row of a flush that was rolled back waits again, though a link has carried it. The audit demands that it is not stored.
 func (e event) dismisses(f failure) bool {
-	misled := e.alone && e.kind.reach == breaksPrimary || e.kind.reach >= breaksPrimary && f.unchecked > e.from
+	misled := e.unproved && e.kind.reach == breaksPrimary || e.kind.reach >= breaksPrimary && f.unchecked > e.from
 	return misled && f.Code == shuttingDown && f.route != sentAlone
 }
 
@@ -83,6 +83,9 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 			}
 			if i := lastIndex(events, func(e event) bool { return a.Sent <= e.to && a.Done > e.undone }); i >= 0 {
 				tallies[i].Stall = max(tallies[i].Stall, a.Done-max(a.Sent, events[i].undone))
+			}
+			if outlives(&c, n, events) {
+				result.noteUnexplained("answers to a client that has stayed across a crash with no evidence", fmt.Sprintf("%v: %+v", token, *a))
 			}
 			if a.Outcome != record.Uncertain && (a.Outcome != record.Failed || !a.Code.Refusal()) {
 				continue
@@ -106,6 +109,19 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 		result.tally(e.kind.name, tallies[i])
 	}
 	return result
+}
+
+// outlives reports whether attempt n has succeeded after such a crash, on a connection that had had a success before.
+func outlives(c *record.Client, n int, events []event) bool {
+	if n == 0 || c.Attempts[n].Outcome != record.Acked {
+		return false
+	}
+	return slices.ContainsFunc(events, func(e event) bool {
+		if !e.unsealed || c.Attempts[n].Sent <= e.to || c.Attempts[n-1].Sent > e.to {
+			return false
+		}
+		return slices.ContainsFunc(c.Attempts[firstOnConnection(c, n):n], func(a record.Attempt) bool { return a.Outcome == record.Acked && a.Done < e.from })
+	})
 }
 
 // firstOnConnection returns the earliest attempt that shares attempt n's connection.

@@ -133,7 +133,7 @@ func TestDismissalIsExcusedOnlyForARowThatIsNotStored(t *testing.T) {
 		route          route
 		alone, excused bool
 	}{{unsent, true, true}, {sentInFlush, true, true}, {sentAlone, true, false}, {unsent, false, false}, {sentInFlush, false, false}} {
-		e := event{kind: kind{reach: breaksPrimary}, alone: c.alone, to: time.Second}
+		e := event{kind: kind{reach: breaksPrimary}, unproved: c.alone, to: time.Second}
 		f := failure{Attempt: &record.Attempt{Outcome: record.Uncertain, Code: shuttingDown}, route: c.route}
 		if e.explains(f) != c.excused || e.storesNothing(f) != c.excused {
 			t.Errorf("%+v: explained %t, and audited as not stored %t", c, e.explains(f), e.storesNothing(f))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"strings"
 	"syscall"
@@ -21,7 +22,8 @@ import (
 
 // site is the cluster of one round or more. Only the campaign's goroutine uses it.
 type site struct {
-	config  *Config
+	config *Config
+	footing
 	spared  int // how many of the first nodes keep their process
 	round   uint64
 	random  *rand.Rand
@@ -32,6 +34,18 @@ type site struct {
 	primary *localpg.Server
 	standby *localpg.Server // nil once promoted
 	nodes   []*node
+}
+
+// footing is the evidence that a site's operator has arranged for. Its zero value is the defaults.
+type footing struct {
+	fenced bool // upstream-fenced, since a primary that is lost stays listed, and never comes back
+	tracks bool // track_commit_timestamp
+}
+
+// drawFooting depends on the form too, so that campaigns with one seed differ.
+func drawFooting(r round) footing {
+	bits := rand.NewPCG(r.seed, uint64(crc32.ChecksumIEEE([]byte(r.form)))).Uint64()
+	return footing{bits&1 != 0, bits&2 != 0}
 }
 
 // node is a proxy and its own path to each server.
@@ -68,7 +82,7 @@ func (s *site) startServers(ctx context.Context) (err error) {
 		options := localpg.Options{Install: s.config.Install, Dir: s.config.Dir, Settings: map[string]string{
 			"synchronous_standby_names": "standby",
 			"shared_buffers":            "512MB", "min_wal_size": "256MB", "max_wal_size": "512MB", "wal_keep_size": "1GB",
-			"wal_retrieve_retry_interval": "100ms", "track_commit_timestamp": "on",
+			"wal_retrieve_retry_interval": "100ms", "track_commit_timestamp": fmt.Sprint(s.tracks),
 		}}
 		if s.primary, err = cluster.StartDatabase(ctx, nil, options); err != nil {
 			return err
@@ -113,7 +127,7 @@ func (s *site) startNode(ctx context.Context, n *node) (err error) {
 	}
 	n.Proxy, err = cluster.StartProxy(ctx, cluster.ProxyOptions{
 		Binary: s.config.Binary, Upstream: url(n.hosts[:]...), Flags: s.config.ProxyFlag, Log: s.config.ProxyLog,
-		Env: []string{"PGCARPOOL_UPSTREAM_FENCED=true"}, // a primary that is lost stays listed, and never comes back
+		Env: []string{fmt.Sprint("PGCARPOOL_UPSTREAM_FENCED=", s.fenced)},
 	})
 	return err
 }

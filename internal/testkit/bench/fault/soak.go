@@ -21,7 +21,7 @@ func Soak(ctx context.Context, c Config, progress io.Writer) (_ *Result, err err
 		return newResult(), errors.New("a soak needs three proxies or more, or all clients end up on the one that is spared")
 	}
 	c.ProxyFlag = append(slices.Clip(c.ProxyFlag), "--pprof")
-	s := &site{config: &c, spared: 1}
+	s := &site{config: &c, spared: 1, footing: footing{fenced: true, tracks: true}}
 	defer func() { err = errors.Join(err, s.stop()) }()
 	var held []probe.Holdings
 	result, err := campaign(&c, progress, thirds, func(r round) (*Result, error) {
