@@ -24,7 +24,7 @@ func (cmd *adviseCommand) Run() error {
 	defer u.close()
 	report, err := advise.Adviser{
 		Upstream: u.hosts, Pool: u.pool, Engine: u.engine,
-		Settings: cmd.settings(), Vouched: cmd.Session.PlainFunctions, Top: int(cmd.Top), Watch: cmd.Watch,
+		Settings: cmd.settings(), Vouched: cmd.Session.PlainFunctions, Convoy: cmd.Session.Convoy, Top: int(cmd.Top), Watch: cmd.Watch,
 	}.Run(ctx)
 	if err == nil {
 		fmt.Print(report)

@@ -24,7 +24,7 @@ var driverPlaceholder = regexp.MustCompile(`[(,]\s*(\?|%[s(]|:\w)`)
 
 type explainCommand struct {
 	asClient
-	Statement string `arg:"" help:"The INSERT as the application sends it, with literals or $1, $2; - reads it from standard input."`
+	Statement string `arg:"" help:"The statement as the application sends it, with literals or $1, $2; - reads it from standard input."`
 }
 
 func (cmd *explainCommand) Run() error {
@@ -44,7 +44,9 @@ func (cmd *explainCommand) Run() error {
 		for _, limit := range explanation.Limits {
 			fmt.Println(limit)
 		}
-		fmt.Printf("\nIts rows are stored by this statement, or by a COPY that does the same:\n\n%s\n", explanation.SQL)
+		if explanation.SQL != "" {
+			fmt.Printf("\nIts rows are stored by this statement, or by a COPY that does the same:\n\n%s\n", explanation.SQL)
+		}
 		return nil
 	}
 	fmt.Println("Not merged. It passes through, and runs as it would directly.")
@@ -86,7 +88,14 @@ func (cmd *explainCommand) explain() (merge.Explanation, error) {
 	own := p.hosts.Own()
 	leave := p.pool.Join(own, new(pool.Told), func() {})
 	defer leave()
-	x, err := p.engine.Explain(ctx, backend.Login{Database: own.Database, User: own.User}, cmd.settings(), cmd.Statement)
+	login := backend.Login{Database: own.Database, User: own.User}
+	x, err := p.engine.Explain(ctx, login, cmd.settings(), cmd.Statement)
+	if err == nil && len(x.Causes) > 0 {
+		var read *merge.Explanation
+		if read, err = cmd.explainRead(ctx, p, login); read != nil {
+			x = *read
+		}
+	}
 	if roles := cmd.Session.OwnBackendRoles(); cmd.Session.GivesOwnBackend(own.User) {
 		x.Causes = append(x.Causes, &plan.Refusal{
 			Reason: fmt.Sprintf("own-backend gives each client of role %q a backend of its own", own.User), Hint: "Write as a role that is not in own-backend.",

@@ -45,6 +45,7 @@ func TestAdviseSortsAWorkloadAndWritesNothing(t *testing.T) {
 		}
 		play("INSERT INTO maybe VALUES (1)", "INSERT INTO audited VALUES (1), (2)", "SET work_mem = '5MB'", "SELECT set_config('app.tenant', 'a', true)",
 			"SELECT run() /* \x1b[2J */", "SELECT pg_advisory_lock(1)", insertEvent)
+		play("SELECT n FROM maybe WHERE n = 7")
 		play("INSERT INTO leases VALUES (now() + interval '1 day')")
 		play("INSERT INTO events (n) VALUES (1), (2)")
 		play("BEGIN", "INSERT INTO orders VALUES (1)")
@@ -58,6 +59,7 @@ func TestAdviseSortsAWorkloadAndWritesNothing(t *testing.T) {
 		}
 		wantRows(t, app.Rows(t, state), before)
 		wantMentions(t, adviceUnder(t, report, "Would merge"), "200 calls by app", "INSERT INTO events", "INSERT INTO leases", "($1), ($2)")
+		wantMentions(t, adviceUnder(t, report, "Reads that would merge"), "SELECT n FROM maybe")
 		wantMentions(t, adviceUnder(t, report, "but may run in one"), "INSERT INTO maybe")
 		wantMentions(t, adviceUnder(t, report, "only in transactions"), "INSERT INTO orders")
 		wantMentions(t, adviceUnder(t, report, "Writes that would pass through"), "INSERT INTO audited", "Cause: ")

@@ -16,7 +16,7 @@ func TestCallsAreExplainedListedAndSwitchedOff(t *testing.T) {
 		wantRun(t, explain("SELECT append($1)"), 0, "Merged", "a statement of its own")
 		wantRun(t, explain("SELECT follow()"), 2, "function public.follow reads events.\nHint: Look the row up")
 		wantRun(t, explain("--share-transaction=public.follow", "SELECT follow()"), 0, "Merged")
-		wantRun(t, explain("SELECT lower('A')"), 2, "writes no table")
+		wantRun(t, explain("SELECT lower('A')"), 0, "read-only transaction")
 		for _, name := range []string{"append", "public.append", "events"} {
 			wantRun(t, explain("--no-merge="+name, "SELECT append($1)"), 2, "turned off")
 		}

@@ -65,6 +65,11 @@ var transactionStates = []transactionState{
 	{"amid a pipeline", []string{"> P - " + addRow + " | B | E | H"}, []string{"> P - " + addRow + " | B | E | S"}},
 }
 
+// ridingStates are played on a node that merges every read it can, so that a fault meets one in its convoy.
+var ridingStates = []transactionState{
+	{"reading", nil, []string{"SELECT count(*) FROM keyless WHERE v = 'ROW'", addRow, "SELECT count(*) FROM keyless WHERE v = 'ROW'"}},
+}
+
 // timing says when a fault comes.
 type timing string
 

@@ -19,17 +19,24 @@ import (
 // Either way its stored rows are those that its replies imply.
 func TestStatesByFaults(t *testing.T) {
 	t.Parallel()
-	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
-		cells := rehearse(t, harness.Shared(t, install))
-		for _, f := range faults {
-			for _, when := range f.timings {
-				t.Run(f.name+"/"+string(when), func(t *testing.T) {
-					t.Parallel()
-					reportCells(t, f.name+"/"+string(when)+"/", cells, newFaultStage(t, install).play(t, cells, f, when))
-				})
-			}
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) { playStates(t, install, transactionStates) })
+}
+
+func TestMergedReadsByFaults(t *testing.T) {
+	t.Parallel()
+	playStates(t, harness.Newest(t).Install, ridingStates, allRide)
+}
+
+func playStates(t *testing.T, install localpg.Install, states []transactionState, args ...string) {
+	cells := rehearse(t, harness.Shared(t, install), states)
+	for _, f := range faults {
+		for _, when := range f.timings {
+			t.Run(f.name+"/"+string(when), func(t *testing.T) {
+				t.Parallel()
+				reportCells(t, f.name+"/"+string(when)+"/", cells, newFaultStage(t, install, args...).play(t, cells, f, when))
+			})
 		}
-	})
+	}
 }
 
 // reportCells sets what went wrong, by the cells' names, beside openBugs.
@@ -69,12 +76,12 @@ func (c cell) rowsSQL() string {
 }
 
 // rehearse plays every cell directly, with no fault.
-func rehearse(t *testing.T, pg *harness.Postgres) (cells []cell) {
+func rehearse(t *testing.T, pg *harness.Postgres, states []transactionState) (cells []cell) {
 	createRoles(t, pg)
 	db := pg.NewDatabase(t, schema).As("app", "")
 	client, watcher := db.Dial(t), db.Dial(t)
 	for _, h := range holdings {
-		for _, state := range transactionStates {
+		for _, state := range states {
 			c := cell{holding: h, state: state, struck: 1 + len(state.before), shown: 1 + len(state.before) + len(state.after)}
 			for i, text := range slices.Concat([]string{h.make}, state.before, state.after, []string{h.show, addRow}) {
 				text, fails := strings.CutPrefix(strings.ReplaceAll(text, "ROW", c.row(i)), "! ")
@@ -103,7 +110,7 @@ type faultStage struct {
 	admin  *harness.Client
 }
 
-func newFaultStage(t *testing.T, install localpg.Install) *faultStage {
+func newFaultStage(t *testing.T, install localpg.Install, args ...string) *faultStage {
 	backends := fmt.Sprint(3 * len(holdings) * len(transactionStates))
 	settings := map[string]string{"fsync": "off", "max_connections": "1000", "max_locks_per_transaction": "10", "track_commit_timestamp": "on"}
 	s := &faultStage{server: harness.StartPostgres(t, localpg.Options{Install: install, Settings: settings})}
@@ -114,7 +121,7 @@ func newFaultStage(t *testing.T, install localpg.Install) *faultStage {
 	harness.Must(t, err)
 	t.Cleanup(s.link.Close)
 	s.proxy = harness.StartProxy(t, s.server.Admin().Via(s.link.Addr()).URL(),
-		"--max-backends", backends, "--busy-backends", backends, "--pause-timeout", "200ms", "--own-backend", "alone")
+		append(args, "--max-backends", backends, "--busy-backends", backends, "--pause-timeout", "200ms", "--own-backend", "alone")...)
 	s.proxied, s.admin = s.server.Admin().As("app", "").Via(s.proxy.Addr), s.server.Admin().Dial(t)
 	return s
 }

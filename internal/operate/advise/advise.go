@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/session/options"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
@@ -21,8 +22,9 @@ type Adviser struct {
 	Upstream *primary.Upstream
 	Pool     *pool.Pool
 	Engine   *merge.Engine
-	Settings settings.Set  // that clients are taken to have
-	Vouched  []string      // plain-functions
+	Settings settings.Set // that clients are taken to have
+	Vouched  []string     // plain-functions
+	Convoy   options.Convoy
 	Top      int           // how many statements are judged
 	Watch    time.Duration // for how long sessions are sampled
 }

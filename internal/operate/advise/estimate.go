@@ -13,13 +13,14 @@ const (
 type outlook struct {
 	mergedGain  float64 // at most
 	mergedShare float64 // of its execution time that a merged row still costs
+	readShare   float64 // of perCall that a merged read still costs
 	passedRate  float64 // of work that passes through, over that of direct connections
 	unsure      float64 // the share of a statement's calls that runs alone, if that is not known
 }
 
 var (
-	worst = outlook{mergedGain: 2.5, mergedShare: 1, passedRate: 0.4, unsure: 0}
-	best  = outlook{mergedGain: 8, mergedShare: 0.25, passedRate: 1, unsure: 1}
+	worst = outlook{mergedGain: 2.5, mergedShare: 1, readShare: 1, passedRate: 0.4, unsure: 0}
+	best  = outlook{mergedGain: 8, mergedShare: 0.25, readShare: 0.2, passedRate: 1, unsure: 1}
 )
 
 // place is where a statement runs. Only one outside a transaction merges.
@@ -57,7 +58,7 @@ func (r *Report) gain(o outlook) float64 {
 	var before, after float64
 	for _, st := range r.statements {
 		cost, merged := r.cost(st), 0.0
-		if st.merges() {
+		if st.merges() || st.rides {
 			merged = [...]float64{unsure: o.unsure, alone: 1, inTransaction: 0}[r.placeOf(st)]
 		} else if !st.judged && st.Writes && r.placeOf(st) != inTransaction {
 			merged = o.unsure
@@ -65,8 +66,12 @@ func (r *Report) gain(o outlook) float64 {
 		if r.owning[st.login()] { // nothing of a client merges while it keeps a backend
 			merged *= o.unsure
 		}
+		mergedCost := max(cost/o.mergedGain, st.Millis*o.mergedShare)
+		if st.rides {
+			mergedCost = st.Millis + st.Calls*perCall*o.readShare
+		}
 		before += cost
-		after += merged*max(cost/o.mergedGain, st.Millis*o.mergedShare) + (1-merged)*cost/o.passedRate
+		after += merged*mergedCost + (1-merged)*cost/o.passedRate
 	}
 	return before / after
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/operate/check"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
+	"github.com/pgcarpool/pgcarpool/internal/session/convoy"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -47,12 +48,20 @@ func (a Adviser) judgeIn(ctx context.Context, database string, statements []*sta
 	}
 	_, _ = prover.Refresh(check.Asker(ctx, conn), 0, verdicts) // what it cannot settle makes an owner, as in a session
 	for i, v := range verdicts {
+		proved[i].rides = a.wouldRide(proved[i], v)
 		if st := proved[i]; v.Level == plain.Owner {
 			st.owner, st.byValues = v.Cause.String(), v.Cause.Object == "" && strings.Contains(st.SQL, "$1")
 		} else if v.Kinds.Has(plain.Keeps) {
 			st.owner = "it leaves a session's lock, a held cursor or a temporary object, for as long as that lasts"
 		}
 	}
+}
+
+// wouldRide reports whether a statement is a read that convoys would take.
+func (a Adviser) wouldRide(st *statement, v *plain.Verdict) bool {
+	f := convoy.FormOf(mend(st.SQL), dialect)
+	return f != nil && !st.Writes && convoy.Obstacle(a.Convoy, a.Engine.IsOff, f, v) == "" &&
+		st.Rows/st.Calls <= convoy.MaxRows && st.Millis/st.Calls <= 1000*a.Convoy.Budget().Seconds()
 }
 
 // The extension makes parameters of the constants in interval '1 day' and EXTRACT(EPOCH FROM t), which is no longer SQL.

@@ -29,6 +29,7 @@ const (
 	merged fate = iota
 	mergedIfAlone
 	keptByTransaction
+	mergedRead
 	passedWrite
 	unjudged
 	passedRead
@@ -38,15 +39,18 @@ var headings = [...]string{
 	merged:            "Would merge",
 	mergedIfAlone:     "Would merge outside a transaction, but may run in one",
 	keptByTransaction: "Would merge in autocommit, but were seen only in transactions",
+	mergedRead:        "Reads that would merge",
 	passedWrite:       "Writes that would pass through",
 	unjudged:          "Not judged",
-	passedRead:        "Reads and other statements, which pass through",
+	passedRead:        "Other statements, which pass through",
 }
 
 func (r *Report) fateOf(st *statement) fate {
 	switch {
 	case st.merges():
 		return [...]fate{alone: merged, unsure: mergedIfAlone, inTransaction: keptByTransaction}[r.placeOf(st)]
+	case st.rides && r.placeOf(st) != inTransaction:
+		return mergedRead
 	case !st.judged && (st.Writes || st.Hidden):
 		return unjudged
 	case st.Writes:
@@ -72,6 +76,9 @@ func (r *Report) String() string {
 	text.WriteString(r.verdict())
 	for f, heading := range headings {
 		r.list(&text, heading, func(st *statement) bool { return r.fateOf(st) == fate(f) }, func(st *statement, share float64) (notes []string, listed bool) {
+			if st.rides {
+				return nil, fate(f) == mergedRead && share >= leastShare
+			}
 			for _, cause := range st.causes {
 				notes = append(notes, "Cause: "+cause.Reason+". "+cause.Hint)
 			}

@@ -31,7 +31,7 @@ FROM pg_catalog.pg_extension WHERE extname = 'pg_stat_statements'`
 	// Applications name pg_catalog too: sqlc does in its casts.
 	statementsSQL = `SELECT pg_catalog.json_build_object('Database', datname, 'Role', rolname, 'SQL', query,
 'Key', pg_catalog.concat_ws(' ', dbid, userid, queryid), 'Hidden', queryid IS NULL,
-'Calls', calls, 'Millis', total_exec_time + total_plan_time, 'Writes', wal_records >= calls OR query ~* '^\s*(insert|update|delete|merge)\M')
+'Calls', calls, 'Rows', rows, 'Millis', total_exec_time + total_plan_time, 'Writes', wal_records >= calls OR query ~* '^\s*(insert|update|delete|merge)\M')
 FROM %s.pg_stat_statements JOIN pg_catalog.pg_database d ON d.oid = dbid JOIN pg_catalog.pg_roles r ON r.oid = userid
 WHERE toplevel AND calls > 0 AND (rolname = SESSION_USER AND wal_records < calls AND query ~ '(?<!::)pg_catalog') IS NOT TRUE`
 
@@ -49,11 +49,12 @@ type statement struct {
 	Database, Role, SQL, Key string
 	Hidden                   bool // another role's, which the URL's may not read
 	Writes                   bool
-	Calls, Millis            float64
+	Calls, Rows, Millis      float64
 
 	seenAlone, seenInTransaction bool
 
 	judged   bool
+	rides    bool            // it is a read that would merge
 	unknown  string          // why it is not, if that was tried
 	causes   []*plan.Refusal // why it passes through
 	owner    string          // why its client may keep a backend

@@ -35,9 +35,11 @@ const (
 	unlimited      isolation = "unlimited" // the server has refused the convoy's limits
 )
 
+// MaxRows is the most in one answer.
+const MaxRows = 200
+
 const (
-	maxRows   = 200      // in one answer
-	maxAnswer = 64 << 10 // its bytes
+	maxAnswer = 64 << 10 // bytes
 
 	// timeEvery is how often a lane's convoy reads the server's clock between its groups.
 	timeEvery = plain.Moment(2 * time.Millisecond)
@@ -180,7 +182,7 @@ func (t *trip) encodeRead(i, n int) {
 	} else {
 		name = g.copy.Name
 	}
-	limit := int32(maxRows + 1)
+	limit := int32(MaxRows + 1)
 	if r.limit > 0 {
 		limit = min(limit, r.limit)
 	}
@@ -267,7 +269,7 @@ func (d *decoder) take(s step, typ byte, body []byte) (ends bool, err error) {
 		if s.kind != executes || r == nil {
 			break
 		}
-		if r.Replies = wire.Append(r.Replies, typ, body); typ == wire.MsgPortalSuspended && (r.limit == 0 || r.limit > maxRows) {
+		if r.Replies = wire.Append(r.Replies, typ, body); typ == wire.MsgPortalSuspended && (r.limit == 0 || r.limit > MaxRows) {
 			d.blame(s.read, form.Wide)
 		}
 	default:

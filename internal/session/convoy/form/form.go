@@ -65,6 +65,7 @@ func New(key []byte, d sqltext.Dialect) *Form {
 	switch text := &f.Summary; {
 	case text.Count != 1:
 		f.Obstacle = "it is not one statement"
+	case f.Obstacle != "":
 	case !text.Plannable || text.Writes || len(text.Commands) > 0 || text.Signal.Function != "":
 		f.Obstacle = NotARead
 	case text.Strings && len(classify.ClockLiterals(sql, d)) > 0:

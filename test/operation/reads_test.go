@@ -1,0 +1,54 @@
+package operation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pgcarpool/pgcarpool/test/harness"
+)
+
+func TestOperatorSeesAndSteersReads(t *testing.T) {
+	t.Parallel()
+	const byKey, locking = "SELECT v FROM item WHERE id = 77", "SELECT v, pg_try_advisory_xact_lock(1) FROM item WHERE id = 77"
+	db := harness.Newest(t).NewDatabase(t, "CREATE TABLE item (id int PRIMARY KEY, v text)")
+	explain := func(args ...string) []string { return append([]string{"explain", "--upstream", db.URL()}, args...) }
+	wantRun(t, explain(byKey), 0, "Merged", "read-only transaction")
+	wantRun(t, explain("SELECT v FROM item WHERE id = $1 -- by key"), 0, "Merged")
+	wantRun(t, explain(locking), 2, "pg_try_advisory_xact_lock")
+	wantRun(t, explain("SELECT v FROM item FOR UPDATE"), 2, "locks rows")
+	wantRun(t, explain("SELECT missing FROM item"), 2, "Not merged")
+	wantRun(t, explain("--no-merge=public.item", byKey), 2, "turned off")
+	wantRun(t, explain("--convoy-timeout=0", byKey), 2, "convoy-timeout")
+
+	proxy := harness.StartProxy(t, db.URL(), "--convoy-from=0")
+	admin := db.Via(proxy.Addr)
+	admin.Database = "pgcarpool"
+	client, console := db.Via(proxy.Addr).Dial(t), admin.Dial(t)
+	merges := func() bool {
+		before := proxy.Metrics(t)
+		client.MustQuery(t, byKey)
+		return proxy.Metrics(t).Since(before).Sum("pgcarpool_reads_total", `outcome="merged"`) == 1
+	}
+	wantShape := func(parts ...string) {
+		t.Helper()
+		shapes := console.MustQuery(t, "SHOW SHAPES")
+		if !slices.ContainsFunc(shapes, func(row string) bool {
+			return !slices.ContainsFunc(parts, func(part string) bool { return !strings.Contains(row, part) })
+		}) || strings.Contains(strings.Join(shapes, ""), "= 77") {
+			t.Errorf("want a shape with %q and no values, got %q", parts, shapes)
+		}
+	}
+	harness.Eventually(t, "a read to be merged", merges)
+	client.MustQuery(t, locking)
+	wantShape("|item|t|", "SELECT v FROM item")
+	wantShape("|item|f|", "may show or change its transaction")
+
+	if console.MustQuery(t, "DISABLE MERGING item"); merges() {
+		t.Error("a read was merged after DISABLE MERGING")
+	}
+	wantShape("|item|f|", "turned off")
+	if console.MustQuery(t, "ENABLE MERGING item"); !merges() {
+		t.Error("no read was merged after ENABLE MERGING")
+	}
+}
