@@ -71,11 +71,15 @@ func (p *Process) quitStragglers() {
 			return
 		case <-time.After(time.Second):
 		}
-		all, _ := procfs.AllProcs() // without /proc, the postmaster waits
-		for _, process := range all {
-			if stat, err := process.Stat(); err == nil && stat.PPID == p.Pid {
-				_ = syscall.Kill(stat.PID, syscall.SIGQUIT) // fails only if it has ended
-			}
+		p.signalChildren(syscall.SIGQUIT)
+	}
+}
+
+func (p *Process) signalChildren(signal syscall.Signal) {
+	all, _ := procfs.AllProcs() // without /proc, there are none
+	for _, process := range all {
+		if stat, err := process.Stat(); err == nil && stat.PPID == p.Pid {
+			_ = syscall.Kill(stat.PID, signal) // fails only if it has ended
 		}
 	}
 }

@@ -166,6 +166,12 @@ func (s *Server) PID() int {
 	return s.process.Pid
 }
 
+// Signal reaches all of a running server's processes.
+func (s *Server) Signal(signal syscall.Signal) error {
+	defer s.process.signalChildren(signal)
+	return s.process.Signal(signal)
+}
+
 // Promote makes a standby a primary, and returns once it accepts writes.
 func (s *Server) Promote(ctx context.Context) error {
 	return s.run(ctx, "pg_ctl", "promote", "--wait", "--pgdata", s.DataDir())

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
@@ -38,6 +39,9 @@ func (p *Pool) takeCensus(own *backend.Conn) (next time.Duration, err error) {
 		} else if err != nil {
 			return 0, err
 		}
+		p.closeOwn(func(s *ledger.Slot) bool {
+			return s.State() == ledger.Idle && p.node.Overclaims(s.Conn().Param(settings.ApplicationName))
+		})
 		if lingers := p.applyCensus(asked, count.Alive); lingers && count.Next > 0 {
 			return share.HurriedCensus, nil
 		} else if count.Next > 0 {

@@ -73,6 +73,16 @@ type other struct {
 // IsNodeName reports whether an application_name shows a node.
 func IsNodeName(name string) bool { return strings.HasPrefix(name, nodePrefix) }
 
+// Overclaims reports whether one of this node's earlier names claims more than it does now. The others would go on leaving it that much.
+func (n *Node) Overclaims(name string) bool {
+	var shown other
+	var instance string
+	_, _ = fmt.Sscanf(name, nodeFormat, &shown.id, &instance, &shown.holds, &shown.claims) // any other name claims nothing
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return shown.claims > n.claim.shown
+}
+
 // others returns the nodes but for one. A node that shows on several backends counts with its highest figures.
 func (c *census) others(self string) map[string]other {
 	nodes := map[string]other{}

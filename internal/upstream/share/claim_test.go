@@ -2,6 +2,7 @@ package share
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"testing"
 )
 
@@ -34,6 +35,20 @@ func TestNodesNeverClaimMoreThanTheServerHas(t *testing.T) {
 			if got := claims[0].granted; got < c.want || used() > c.allowed {
 				t.Errorf("%+v: the first node has %d, and all %d", c, got, used())
 			}
+		}
+	}
+}
+
+func TestOnlyAHigherClaimOfItsOwnIsOutdated(t *testing.T) {
+	n := NewNode(Config{}, nil, nil)
+	n.claim = claim{22, 22}
+	present := n.name(netip.Addr{}, 1)
+	n.claim = claim{88, 88}
+	alone := n.name(netip.Addr{}, 1)
+	n.claim = claim{22, 22}
+	for name, want := range map[string]bool{alone: true, present: false, "pgcarpool": false} {
+		if got := n.Overclaims(name); got != want {
+			t.Errorf("%q: %t", name, got)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
@@ -25,11 +26,25 @@ var events = map[string]func(context.Context, *Bench, *workload.Workload) error{
 	"restart": func(ctx context.Context, b *Bench, _ *workload.Workload) error {
 		return b.cluster.Database.Restart(ctx)
 	},
+	"stall-node": func(ctx context.Context, b *Bench, _ *workload.Workload) error {
+		return stall(ctx, b.cluster.Proxies[0].Signal)
+	},
+	"stall-primary": func(ctx context.Context, b *Bench, _ *workload.Workload) error {
+		return stall(ctx, b.cluster.Database.Signal)
+	},
+	"stall-standby": func(ctx context.Context, b *Bench, _ *workload.Workload) error {
+		return stall(ctx, b.cluster.Standby.Signal)
+	},
 	"checkpoint": func(ctx context.Context, b *Bench, _ *workload.Workload) error {
 		return workload.Exec(ctx, b.url, "CHECKPOINT")
 	},
 	"migrate": onEachTable("ALTER TABLE %s ADD CHECK (true) NOT VALID"),
 	"analyze": onEachTable("ANALYZE %s"),
+}
+
+// stall stops all of a machine's processes for two seconds.
+func stall(ctx context.Context, signal func(syscall.Signal) error) error {
+	return errors.Join(signal(syscall.SIGSTOP), load.Sleep(ctx, 2*time.Second), signal(syscall.SIGCONT))
 }
 
 func onEachTable(format string) func(context.Context, *Bench, *workload.Workload) error {
