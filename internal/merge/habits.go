@@ -27,7 +27,7 @@ func withoutHabits(settings settings.Set) settings.Set {
 
 // ignoresHabits reports whether a plan's rows may be flushed without their clients' habits, for as long as habitsHoldSQL is true.
 func ignoresHabits(b *flush.Backend, r recent, in *plan.Input, p *plan.Plan) (bool, error) {
-	if p.ReadsSettings || p.Code != nil || in.MayNotice() {
+	if p.ReadsSettings || p.Code != nil && p.Code.Notices || in.MayNotice() {
 		return false, nil
 	}
 	return recall(r, habitsHoldSQL, "", func() (bool, int, error) {

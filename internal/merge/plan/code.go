@@ -29,6 +29,10 @@ type Code struct {
 	Skips bool
 	// Notifies says that they send notifications. Those differ from row to row only within the shape.
 	Notifies bool
+	// HoldsStyle says that their plans may have a constant that was read or folded under the time zone or a style.
+	HoldsStyle bool
+	// Notices says that they may send one.
+	Notices bool
 	// CustomPlans says that the server must plan each row with its values, to fail where it would alone, or to lock one partition.
 	CustomPlans bool
 	// Turn is a table whose rows they lock, or zero. Flushes take turns at it.
@@ -39,6 +43,14 @@ type Code struct {
 
 // Apart reports whether no other shape may share its flushes.
 func (c *Code) Apart() bool { return c != nil && (c.Notifies || len(c.Read) > 0) }
+
+// note takes the work of one of its functions. A time can be constant only if it is spelt out, or if a call that is folded makes it.
+func (c *Code) note(work *plain.Work) {
+	makesTime := func(call plain.Call) bool { return call.Volatility == catalog.Immutable && call.MakesTime() }
+	c.HoldsStyle = c.HoldsStyle || work.Has(plain.LocalTimes|plain.Folds) || slices.ContainsFunc(work.Calls, makesTime)
+	notices := func(call plain.Call) bool { return !call.BuiltIn || warnsOfLongWords(call.Name) }
+	c.Notices = c.Notices || work.Has(plain.Notices|plain.OwnTypes) || slices.ContainsFunc(work.Calls, notices)
+}
 
 // site is where a statement runs a function.
 type site uint8
@@ -69,6 +81,7 @@ func (b *builder) vetCode(asked []string, at site, place string) {
 		if b.works = append(b.works, f.Work); f.Work.Has(plain.Notices) {
 			b.binding.Computed = unbounded
 		}
+		b.plan.Code.note(f.Work)
 		if at != alone && len(f.Work.Sequences) > 0 {
 			b.drawsEarly, b.draws = true, append(b.draws, f.Work.Sequences...)
 		}
