@@ -172,6 +172,33 @@ func TestNewClientsOfTriggersCostNoPlans(t *testing.T) {
 	})
 }
 
+// Clients of two zones take turns on one backend. Each must get what a plan of its own would give.
+func TestTriggersPlansHoldNoOtherClientsZone(t *testing.T) {
+	bodies := map[string]string{
+		"column":    "BEGIN NEW.v := NEW.at::date",
+		"literal":   "BEGIN NEW.v := NEW.at > '2027-03-01 05:00'",
+		"variable":  "DECLARE edge timestamptz := '2027-03-01 05:00'; BEGIN NEW.v := NEW.at > edge",
+		"folded":    "BEGIN NEW.v := age(to_timestamp(1803859200), to_timestamp(1798761600))",
+		"immutable": "BEGIN NEW.v := hour_zero()",
+	}
+	schema := []string{"CREATE FUNCTION hour_zero() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN extract(hour FROM to_timestamp(0)); END'"}
+	for name, body := range bodies {
+		schema = append(schema, fmt.Sprintf(`CREATE TABLE by_%s (at timestamptz, v text); CREATE FUNCTION by_%[1]s() RETURNS trigger LANGUAGE plpgsql AS $$%s; RETURN NEW; END$$;
+			CREATE TRIGGER run BEFORE INSERT ON by_%[1]s FOR EACH ROW EXECUTE FUNCTION by_%[1]s()`, name, body))
+	}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		for name := range bodies {
+			row := harness.Extended("INSERT INTO by_"+name+" (at) VALUES ($1) RETURNING v", "2027-03-01 00:00+00")
+			for _, zone := range []string{"Asia/Tokyo", "America/Lima", "Asia/Tokyo"} {
+				c := s.crowd(s.proxied().With("TimeZone", zone), 1)
+				c.warm(func(int) harness.Step { return row })
+				c.clients[0].Rewrite = normalise
+				harness.Compare(t, s.dial(s.direct.With("TimeZone", zone), ""), c.clients[0], row)
+			}
+		}
+	}, fewBackends...)
+}
+
 // No check covers what these names stand for, so a new client must get new plans.
 func TestNewClientFindsTheNamesInAFunctionsStrings(t *testing.T) {
 	const schema = `CREATE SCHEMA one; CREATE COLLATION bytes FROM "C"; CREATE TYPE state AS ENUM ('active'); CREATE TABLE t (v text); CREATE TABLE kinds (kind regtype);

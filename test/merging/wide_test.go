@@ -23,7 +23,9 @@ func TestQuietTablesLearnFromEachOthersBadRows(t *testing.T) {
 		}
 		c, before := s.crowd(s.proxied(), tables), s.metrics()
 		for round := range tables {
-			code := func(n int) string { return map[bool]string{true: []string{"23505", "23514"}[round%2]}[n%tables == round] }
+			code := func(n int) string {
+				return map[bool]string{true: []string{"23505", "23514"}[round%2]}[n%tables == round]
+			}
 			expectCodes(t, c.abreast(func(n int) harness.Step {
 				if code(n) != "" {
 					return row(n%tables, -(round % 2))
