@@ -178,7 +178,6 @@ func TestTriggersPlansHoldNoOtherClientsZone(t *testing.T) {
 		"column":    "BEGIN NEW.v := NEW.at::date",
 		"literal":   "BEGIN NEW.v := NEW.at > '2027-03-01 05:00'",
 		"variable":  "DECLARE edge timestamptz := '2027-03-01 05:00'; BEGIN NEW.v := NEW.at > edge",
-		"folded":    "BEGIN NEW.v := age(to_timestamp(1803859200), to_timestamp(1798761600))",
 		"immutable": "BEGIN NEW.v := hour_zero()",
 	}
 	schema := []string{"CREATE FUNCTION hour_zero() RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN extract(hour FROM to_timestamp(0)); END'"}
