@@ -84,8 +84,8 @@ dist-%: ARCH = $(word 2,$(subst -, ,$*))
 dist-%: $(NFPM)
 	rm -rf $(DIST)/$(NAME)
 	GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(ARCH) $(GO_BUILD) -o $(DIST)/$(NAME)/ ./cmd/...
-	cp -R README.md LICENSE CHANGELOG.md docs packaging $(DIST)/$(NAME)/
-	$(UNLINK_SOURCE) $(DIST)/$(NAME)/*.md $(DIST)/$(NAME)/docs/*.md
+	cp -R README.md LICENSE CHANGELOG.md changelog docs packaging $(DIST)/$(NAME)/
+	$(UNLINK_SOURCE) $(DIST)/$(NAME)/*.md $(DIST)/$(NAME)/*/*.md
 	tar -C $(DIST) --owner=0 --group=0 -czf $(DIST)/$(NAME).tar.gz $(NAME)
 	cd $(DIST)/$(NAME) && for format in $(if $(filter linux-%,$*),deb rpm); do \
 		ARCH=$(ARCH) VERSION=$(PACKAGE_VERSION) $(NFPM) package -f packaging/linux/nfpm.yaml -p $$format -t .. || exit; done

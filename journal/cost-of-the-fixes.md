@@ -60,4 +60,4 @@ The same comparison, with 1a71d02e, which has one more statement in each flush. 
 | TPC-B | 6.3, 6.5, 6.4 | 6.2, 6.3, 6.5 | -2% |
 | PL/pgSQL call | 13.1, 12.0, 13.0 | 11.8, 11.5, 12.1 | -9% |
 
-The costs in availability are in the [changelog](../CHANGELOG.md#costs), and in each bug's file.
+The costs in availability are in the [changelog](../changelog/0.3.1.md#costs), and in each bug's file.

@@ -16,6 +16,7 @@ contents:
     file_info: {mode: 0640, group: pgcarpool}
   - {src: "*.md", dst: /usr/share/doc/pgcarpool/}
   - {src: LICENSE, dst: /usr/share/doc/pgcarpool/LICENSE}
+  - {src: changelog, dst: /usr/share/doc/pgcarpool/changelog, type: tree}
   - {src: docs, dst: /usr/share/doc/pgcarpool/docs, type: tree}
   - {src: packaging, dst: /usr/share/doc/pgcarpool/packaging, type: tree}
 scripts:

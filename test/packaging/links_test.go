@@ -22,11 +22,11 @@ var (
 
 func TestLinksInTheSourceLeadSomewhere(t *testing.T) { checkLinks(t, "../..") }
 
-// checkLinks follows the relative links of the pages in root, and in its docs and journal.
+// checkLinks follows the relative links of the pages in root, and in its changelog, docs and journal.
 func checkLinks(t *testing.T, root string) {
 	t.Helper()
 	followed := 0
-	for _, dir := range []string{".", "docs", "journal"} {
+	for _, dir := range []string{".", "changelog", "docs", "journal"} {
 		pages, err := filepath.Glob(filepath.Join(root, dir, "*.md"))
 		harness.Must(t, err)
 		for _, page := range pages {
