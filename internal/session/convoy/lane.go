@@ -26,22 +26,25 @@ type lane struct {
 	forms     forms
 	question  question
 
-	crowd    atomic.Int32 // the reads that are under way, here or passing through
+	crowd    crowd
 	timedAt  atomic.Int64 // the plain.Moment of the last convoy that timed its forms
 	shakenAt atomic.Int64 // and of the last look that found a change
 
 	mu       sync.Mutex
 	waiting  []*read
-	convoys  int          // under way, or waiting for a backend
-	starting int          // of those, the ones that have yet to take their reads
-	lastAt   plain.Moment // when one last began, or took its reads
-	timed    bool         // a timer will look at the lane
+	work     time.Duration // their costs
+	convoys  int           // under way, or waiting for a backend
+	starting int           // of those, the ones that have yet to take their reads
+	lastAt   plain.Moment  // when one last began, or took its reads
+	timed    bool          // a timer will look at the lane
 	idle     []*trip
 }
 
 const (
-	maxReads   = 64 // in one convoy
+	maxReads   = 128 // in one convoy
 	maxConvoys = 64
+	// overhead is about what a convoy costs the server beside its reads, and ample is work beside which that no longer counts.
+	overhead, ample = 60 * time.Microsecond, time.Millisecond
 	// overdue is how long a read waits for company while others are under way.
 	overdue = 2 * time.Millisecond
 )
@@ -78,20 +81,20 @@ func (q *lane) formOf(req *request.Request, st *prepared.Statement, key *form.Ke
 }
 
 func (q *lane) add(r *read) {
-	q.crowd.Add(1)
+	q.crowd.enter(q.depot.cfg.From, r.arrived)
 	if r.trial {
 		go q.try(r)
 		return
 	}
 	q.mu.Lock()
-	q.waiting = append(q.waiting, r)
+	q.waiting, q.work = append(q.waiting, r), q.work+r.cost
 	t := q.reserve(r.arrived)
 	if q.mu.Unlock(); t != nil {
 		go q.run(t)
 	}
 }
 
-// reserve returns the trip of a convoy that should leave now, or nil. The more are under way, the more reads it must have. It needs q.mu.
+// reserve returns the trip of a convoy that should leave now, or nil. The more are under way, the more work it must have. It needs q.mu.
 func (q *lane) reserve(now plain.Moment) *trip {
 	if len(q.waiting) == 0 {
 		return nil
@@ -99,7 +102,7 @@ func (q *lane) reserve(now plain.Moment) *trip {
 	wait := overdue
 	if q.starting > 0 { // which takes these reads, unless its backend is stuck
 		wait = q.depot.cfg.Patience()
-	} else if len(q.waiting) >= min(q.convoys*q.convoys, maxReads) {
+	} else if q.work >= min(time.Duration(q.convoys*q.convoys)*overhead, ample) || len(q.waiting) >= maxReads {
 		wait = 0
 	}
 	if wait > 0 && now-q.lastAt < plain.Moment(wait) || q.convoys >= maxConvoys {
@@ -139,6 +142,9 @@ func (q *lane) run(t *trip) {
 	for t != nil {
 		again := t.drive(q.load)
 		q.mu.Lock()
+		for _, r := range again {
+			q.work += r.cost
+		}
 		q.waiting, q.convoys, q.idle = slices.Insert(q.waiting, 0, again...), q.convoys-1, append(q.idle, t)
 		t = q.reserve(plain.Now())
 		q.mu.Unlock()
@@ -165,7 +171,7 @@ func (q *lane) load(reads []*read, leased bool) []*read {
 	now := plain.Now()
 	q.mu.Lock()
 	reads = q.takeWhile(func(r *read) bool {
-		n, cost, size = n+1, cost+r.form.Cost(), size+len(r.bind)+readOverhead
+		n, cost, size = n+1, cost+r.cost, size+len(r.bind)+readOverhead
 		return !leased || n == 1 || n <= maxReads && cost <= q.depot.cfg.Budget() && size <= relay.MaxAhead/2
 	}, reads)
 	q.starting, q.lastAt = q.starting-1, now
@@ -183,8 +189,9 @@ const readOverhead = 64
 func (q *lane) takeWhile(takes func(*read) bool, list []*read) []*read {
 	n := 0
 	for ; n < len(q.waiting) && takes(q.waiting[n]); n++ {
-		if r := q.waiting[n]; r.state.Load() == abandoned {
-			q.crowd.Add(-1)
+		r := q.waiting[n]
+		if q.work -= r.cost; r.state.Load() == abandoned {
+			q.crowd.leave()
 		} else {
 			list = append(list, r)
 		}
