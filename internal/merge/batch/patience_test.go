@@ -19,8 +19,7 @@ func TestBatchesShrinkAfterABacklogOnACrowdedServer(t *testing.T) {
 	for now := gap; now < 3*time.Second; now += gap {
 		q.Add(Entry[int]{Arrived: now, Pause: longPause})
 		if flying.Rows > 0 && now >= ends {
-			q.Finish(flying, now)
-			work.Record(flying, q.Worth, now)
+			work.Record(flying, q.Worth, q.Finish(flying, now), now)
 			q.Work = work.Work()
 			flying, last = Report{}, flying
 		}

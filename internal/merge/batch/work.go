@@ -12,6 +12,7 @@ type Work struct {
 	Backends float64 // that they keep busy
 	Fixed    float64 // the part of those that their fixed costs take
 	Rows     float64 // that the server is working on
+	Queues   float64 // that they come from
 }
 
 // For each backend that larger batches could spare, a row may wait so many seconds for each busy one, and so many times the server's Delay.
@@ -35,8 +36,8 @@ type WorkMeter struct {
 	sum    Work // each times the seconds for which it held
 }
 
-// Record takes a flush of a queue with the given Worth.
-func (m *WorkMeter) Record(r Report, worth float64, now time.Duration) {
+// Record takes a flush of a queue with the given Worth, whose last one has ended so long before.
+func (m *WorkMeter) Record(r Report, worth float64, gap, now time.Duration) {
 	if r.Sent == 0 {
 		return
 	}
@@ -44,8 +45,8 @@ func (m *WorkMeter) Record(r Report, worth float64, now time.Duration) {
 	defer m.mu.Unlock()
 	kept, rows, s := m.window.advance(now), float64(r.Sent), &m.sum
 	worked := min(r.Worked.Seconds(), longestGap) // a stall must not set the pace for long after
-	*s = Work{s.Backends*kept + worked, s.Fixed*kept + worked*worth/(worth+rows), s.Rows*kept + worked*rows}
-	m.latest.Store(&Work{m.window.rate(s.Backends), m.window.rate(s.Fixed), m.window.rate(s.Rows)})
+	*s = Work{s.Backends*kept + worked, s.Fixed*kept + worked*worth/(worth+rows), s.Rows*kept + worked*rows, s.Queues*kept + min(gap.Seconds(), longestGap)}
+	m.latest.Store(&Work{m.window.rate(s.Backends), m.window.rate(s.Fixed), m.window.rate(s.Rows), m.window.rate(s.Queues)})
 }
 
 // Work returns the Work as of the last flush.

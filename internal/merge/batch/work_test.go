@@ -11,13 +11,15 @@ import (
 type town struct {
 	queues, cores         int
 	rate                  float64 // rows a second, which the queues get by Zipf's law
+	quietRate             float64 // of one further queue, if any
 	fixed, perRow, commit time.Duration
 }
 
 // period is what a town has done in some time.
 type period struct {
 	rows, mostFlights int
-	latency, work     time.Duration // sums
+	latency, work     time.Duration   // sums
+	quiet             []time.Duration // the latencies of that queue's rows
 }
 
 func (p period) meanLatency() time.Duration { return p.latency / time.Duration(max(1, p.rows)) }
@@ -34,13 +36,13 @@ const periodLength = 500 * time.Millisecond
 func (m town) run(count, stalled int) []period {
 	const tick = 50 * time.Microsecond
 	var (
-		work       WorkMeter
-		trips      []*trip
-		due, delay time.Duration
-		random     = rand.New(rand.NewPCG(1, 1))
-		zipf       = rand.NewZipf(random, 1.01, 1, uint64(m.queues-1))
+		work                 WorkMeter
+		trips                []*trip
+		due, quietDue, delay time.Duration
+		random               = rand.New(rand.NewPCG(1, 1))
+		zipf                 = rand.NewZipf(random, 1.01, 1, uint64(m.queues-1))
 	)
-	queues, periods := make([]Queue[int], m.queues), make([]period, count)
+	queues, periods := make([]Queue[int], m.queues+1), make([]period, count)
 	for i := range queues {
 		queues[i] = Queue[int]{Worth: 20, MaxFlights: 100, Server: Server{Share: 1, Crowding: 1}, meter: meter{Slow: 25 * time.Millisecond}}
 	}
@@ -48,6 +50,9 @@ func (m town) run(count, stalled int) []period {
 		p := &periods[now/periodLength]
 		for ; due < now; due += seconds(random.ExpFloat64() / m.rate) {
 			queues[zipf.Uint64()].Add(Entry[int]{Arrived: now, Pause: longPause})
+		}
+		for ; m.quietRate > 0 && quietDue < now; quietDue += seconds(random.ExpFloat64() / m.quietRate) {
+			queues[m.queues].Add(Entry[int]{Arrived: now, Pause: longPause})
 		}
 		if now%(200*time.Millisecond) == 0 { // a woken process waits for a turn of each that is ahead of it
 			delay += (min(time.Duration(running(trips)/m.cores)*time.Millisecond, 4*delay+2*time.Millisecond) - delay) / 4
@@ -68,11 +73,12 @@ func (m town) run(count, stalled int) []period {
 				return false
 			}
 			for _, e := range t.rows {
-				p.rows, p.latency = p.rows+1, p.latency+now-e.Arrived
+				if p.rows, p.latency = p.rows+1, p.latency+now-e.Arrived; t.queue == &queues[m.queues] {
+					p.quiet = append(p.quiet, now-e.Arrived)
+				}
 			}
 			r := Report{Rows: len(t.rows), Sent: len(t.rows), Took: now - t.began, Worked: t.workEnd - t.began}
-			t.queue.Finish(r, now)
-			work.Record(r, t.queue.Worth, now)
+			work.Record(r, t.queue.Worth, t.queue.Finish(r, now), now)
 			return true
 		})
 	}
@@ -105,6 +111,18 @@ func TestManyQueuesLeaveTheServerRoom(t *testing.T) {
 	p := m.run(2, -1)[1]
 	if cores := float64(p.work) / float64(periodLength); cores > 3 || p.meanLatency() > 10*time.Millisecond { // the rows alone take 1.6
 		t.Errorf("they take %.1f cores, and a row %v", cores, p.meanLatency())
+	}
+}
+
+func TestFloodLeavesAQuietQueueItsLatency(t *testing.T) {
+	p99 := func(flood float64) time.Duration {
+		m := town{queues: 2, cores: 8, rate: flood, quietRate: 500, fixed: 400 * time.Microsecond, perRow: 20 * time.Microsecond, commit: time.Millisecond}
+		quiet := slices.Sorted(slices.Values(m.run(2, -1)[1].quiet))
+		return quiet[len(quiet)*99/100]
+	}
+	alone, flooded := p99(1), p99(300_000)
+	if t.Log(alone, flooded); flooded > 2*alone {
+		t.Error("its rows wait for the flood's sake")
 	}
 }
 
