@@ -34,6 +34,7 @@ There the successor's log must end where the primary's did, but for the shutdown
 | **The replication slot** | Chosen. Every role sees which sender has it, how far its standby has got, and that standby's `primary_slot_name`. Patroni and CloudNativePG use slots by default |
 
 A standby counts if `synchronous_standby_names` names exactly as many as a commit needs, it is one of them, and it has the log from when that became so. Under `*`, another could come and stand in between two checks.
+If it names more, as in `ANY 1 (a, b)`, so many others must have had no more of the log than the successor that each commit has reached one of them. Each roll call of the outage reads that, and whoever was answered after the last such reading is ended.
 
 ## A reload between two checks
 

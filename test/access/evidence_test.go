@@ -1,7 +1,11 @@
 package access
 
 import (
+	"errors"
+	"fmt"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
@@ -40,36 +44,37 @@ func TestOnlyACleanRestartKeepsClientsByDefault(t *testing.T) {
 	})
 }
 
-// Patroni names one of its members, and gives each a slot.
-func TestFailoverOfThreeMembersEndsClientsOnlyIfTheSuccessorWasNotWaitedFor(t *testing.T) {
+// Patroni names one of its members, or in its quorum mode both, and gives each a slot. The other one lacks the last row.
+func TestFailoverOfThreeMembersEndsClientsOnlyIfTheSuccessorMayLackACommit(t *testing.T) {
 	t.Parallel()
-	for promoted, stays := range map[string]bool{"named": true, "other": false} {
-		t.Run(promoted, func(t *testing.T) {
+	for _, one := range []struct{ setting, promoted string }{{"named", "named"}, {"named", "other"}, {"ANY 1 (named, other)", "named"}, {"ANY 1 (named, other)", "other"}} {
+		t.Run(one.promoted+" of "+one.setting, func(t *testing.T) {
 			t.Parallel()
+			promoted, stays := one.promoted, one.promoted == "named"
 			s := newSite(t, localpg.Options{HBA: []string{"host all all all trust", "host replication all all trust"}}, plainRole)
 			members := map[string]*localpg.Server{"named": startStandby(t, s), "other": startStandby(t, s)}
-			stream := func(name, conninfo string) {
-				harness.Must(t, members[name].Exec(t.Context(), "ALTER SYSTEM SET primary_conninfo = '"+conninfo+"'"))
-				harness.Must(t, members[name].Exec(t.Context(), "SELECT pg_reload_conf()"))
+			for name, member := range members {
+				superuserAt(member.Addr).Exec(t, "ALTER SYSTEM SET primary_conninfo = '"+s.URL+"?application_name="+name+"'", "SELECT pg_reload_conf()")
 			}
-			for name := range members {
-				stream(name, s.URL+"?application_name="+name)
-			}
-			s.admin.Exec(t, "ALTER SYSTEM SET synchronous_standby_names = named", "SELECT pg_reload_conf()")
-			awaitSenders := func(count string) {
-				harness.Eventually(t, "the standbys", func() bool {
-					return s.admin.Value(t, `SELECT count(*) FROM pg_stat_replication WHERE flush_lsn = pg_current_wal_flush_lsn()
-						AND (application_name = 'other' OR sync_state = 'sync')`) == count
-				})
-			}
-			awaitSenders("2")
+			s.admin.Exec(t, "ALTER SYSTEM SET synchronous_standby_names = '"+one.setting+"'", "SELECT pg_reload_conf()")
+			harness.Eventually(t, "the standbys", func() bool {
+				return s.admin.Value(t, `SELECT count(*) FROM pg_stat_replication WHERE flush_lsn = pg_current_wal_flush_lsn()
+					AND (application_name = 'other' OR sync_state <> 'async')`) == "2"
+			})
 			proxy := harness.StartProxy(t, plainRolesURL(s.Addr, members["named"].Addr, members["other"].Addr), "--upstream-fenced")
 			c := s.admin.Via(proxy.Addr).Dial(t)
-			stream("other", "")
-			awaitSenders("1")
+			sender, err := strconv.Atoi(s.admin.Value(t, "SELECT pid FROM pg_stat_replication WHERE application_name = 'other'"))
+			harness.Must(t, err)
+			harness.Eventually(t, "its sender to stop where it holds no lock", func() bool {
+				harness.Must(t, errors.Join(syscall.Kill(sender, syscall.SIGCONT), syscall.Kill(sender, syscall.SIGSTOP)))
+				return s.admin.Value(t, fmt.Sprint("SELECT wait_event IS NOT DISTINCT FROM 'WalSenderMain' FROM pg_stat_activity WHERE pid = ", sender)) == "t"
+			})
 			c.MustQuery(t, insert)
 
+			harness.Must(t, syscall.Kill(s.PID(), syscall.SIGQUIT))
+			harness.Must(t, syscall.Kill(sender, syscall.SIGKILL))
 			harness.Must(t, s.Crash())
+			awaitSearches(t, proxy)
 			if !stays {
 				harness.Must(t, members["named"].Crash())
 			}

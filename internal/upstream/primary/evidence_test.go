@@ -46,11 +46,33 @@ func TestClientsStayOnlyOnEvidence(t *testing.T) {
 	} {
 		h := &history{of: old, senders: one.all, preceding: milestone{100, preceding, first}, latest: milestone{200, latest, second}}
 		h.quorum = h.quorum.follow(one.senders, 0, 200)
-		if got := h.lostSince(Progress{Alive: alive}, one.seen, one.next, 0).all; got != one.want {
+		if got := h.lostSince(Progress{Alive: alive}, one.seen, one.next, 0).all; got != one.want && (got != never || one.want != 0) {
 			t.Errorf("%s: clients are ended from moment %d, want %d", name, got, one.want)
 		}
-		if got := h.lostSince(Progress{Alive: alive}, one.seen, one.next, 1); got.all == 0 && one.all != nil {
+		if got := h.lostSince(Progress{Alive: alive}, one.seen, one.next, 1); (got.all == 0 || got.all == never) && one.all != nil {
 			t.Errorf("%s: clients stay, though a commit has gone by another setting", name)
+		}
+	}
+}
+
+func TestSuccessorOfAQuorumNeedsAllThatTheOthersHad(t *testing.T) {
+	all := []sender{{"1", "a", "a", 100}, {"2", "b", "b", 100}, {"3", "c", "c", 100}}
+	for name, one := range map[string]struct {
+		setting  string
+		readings []reading
+		want     Moment
+	}{
+		"the other has no more":             {"ANY 1 (a, b)", []reading{{"b", 200, 9}}, 9},
+		"it has more":                       {"ANY 1 (a, b)", []reading{{"b", 201, 9}}, 0},
+		"it has since got more":             {"a, b", []reading{{"b", 200, 8}, {"b", 300, 9}}, 8},
+		"one of two others is silent":       {"ANY 1 (a, b, c)", []reading{{"b", 200, 9}}, 0},
+		"both have answered":                {"ANY 1 (a, b, c)", []reading{{"b", 200, 9}, {"c", 150, 7}}, 7},
+		"one may be, if a commit needs two": {"ANY 2 (a, b, c)", []reading{{"b", 200, 9}}, 9},
+		"a named one has never come":        {"ANY 1 (a, b, d)", []reading{{"b", 200, 9}}, 0},
+		"the successor is no member":        {"b", []reading{{"b", 200, 9}}, 0},
+	} {
+		if got := (quorum{}).follow(senders{one.setting, all}, 0, 100).coveredUntil("a", 200, one.readings); got != one.want {
+			t.Errorf("%s: %d, want %d", name, got, one.want)
 		}
 	}
 }

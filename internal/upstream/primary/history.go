@@ -3,6 +3,7 @@ package primary
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,8 +17,8 @@ import (
 // Moment places an event among the health checks. It rises as each begins, and is never zero.
 type Moment uint64
 
-// always is the moment before all others.
-const always Moment = 1
+// The moments before and after all others.
+const always, never Moment = 1, math.MaxUint64
 
 // Doubt says from when on clients may have seen commits that the primary lacks. Zero is never.
 type Doubt struct {
@@ -47,9 +48,10 @@ type history struct {
 	of       Run
 	senders  []sender // at the latest check
 	quorum   quorum
-	flushed  uint64   // at the latest check
-	received receipts // see noteStandby
-	rewinds  uint64   // how many primaries have lacked what a check had seen
+	flushed  uint64    // at the latest check
+	received receipts  // see noteStandby
+	readings []reading // likewise
+	rewinds  uint64    // how many primaries have lacked what a check had seen
 
 	checks            atomic.Uint64
 	latest, preceding milestone
@@ -106,7 +108,7 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 	p.Confirmed, p.Alive = p.Position, time.Now()
 	h.of, h.flushed, h.snapshot, h.senders, h.quorum = next.Run, 0, "", nil, quorum{}
 	u.RelyOn(nil)
-	h.received, h.preceding, h.latest = nil, milestone{}, milestone{lsn: next.Resumed.LSN, before: h.nextMoment()}
+	h.received, h.readings, h.preceding, h.latest = nil, nil, milestone{}, milestone{lsn: next.Resumed.LSN, before: h.nextMoment()}
 	return rewound
 }
 
@@ -130,8 +132,9 @@ func (h *history) lostSince(p Progress, seen Sighting, next answer, strays uint6
 	case next.seals.scans.spells(h.of.Started): // it was shut down, with all that it had
 		return Doubt{}
 	case strays != h.quorum.strays:
-	case followed && ranBeside && h.quorum.waitsFor(slot, fork),
-		has(h.latest) && next.Place == h.of.Place && next.Born.After(p.Alive) && h.received.areWithin(fork, next.Born):
+	case followed && ranBeside: // what it had received beyond the fork is no whole record
+		return Doubt{max(since, h.quorum.coveredUntil(slot, max(fork, seen.LSN), h.readings)), since}
+	case has(h.latest) && next.Place == h.of.Place && next.Born.After(p.Alive) && h.received.areWithin(fork, next.Born):
 		return Doubt{unchecked: since}
 	}
 	return Doubt{all: since}
@@ -150,16 +153,22 @@ func (h *history) endsAt(lsn uint64) bool {
 	return h.latest.lsn <= lsn && (lsn < h.flushed+checkpoint || nextFile <= lsn && lsn < nextFile+checkpoint)
 }
 
-// noteStandby notes how much a standby that all commits wait for has received since the primary failed, if it has run since before that.
-func (u *Upstream) noteStandby(reports []Report) {
+// noteStandby notes how much the members of the quorum have received since the last check, if they have run since before that.
+// The reports were asked for after a moment.
+func (u *Upstream) noteStandby(reports []Report, asked Moment) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	h, m := &u.history, u.memory
 	for _, r := range reports {
-		follows := r.State == Standby && r.System == m.System && r.Born.Before(m.Alive) && 0 < m.LSN && m.LSN <= r.LSN
-		if follows && h.quorum.waitsFor(r.Slot, r.LSN) {
+		slot := cmp.Or(r.Slot, m.sighting(r.Run).Slot)
+		if r.State != Standby || r.System != m.System || !r.Born.Before(m.Alive) || !feeds(h.quorum.all, slot, r.LSN) {
+			continue
+		}
+		if 0 < m.LSN && m.LSN <= r.LSN && h.quorum.waitsFor(slot, r.LSN) {
 			h.received = h.received.with(receipt{r.LSN, r.Answered}, mostReceipts)
 		}
+		h.readings = slices.DeleteFunc(h.readings, func(old reading) bool { return old.slot == slot && old.lsn == r.LSN && old.at < asked })
+		h.readings = append(h.readings[max(0, len(h.readings)-mostReceipts):], reading{slot, r.LSN, asked})
 	}
 }
 
@@ -237,7 +246,7 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if h := &u.history; q.err == nil && c.Generation == u.Generation() && moment > h.latest.before {
-		u.memory.Alive, h.received = began, nil
+		u.memory.Alive, h.received, h.readings = began, nil, nil
 		h.advance(&u.memory.Position, now, row[2] == "t" && row[3] != h.snapshot)
 		h.pass(milestone{now.LSN, moment, seal}, row[3])
 		h.senders, h.quorum = senders.all, h.quorum.follow(senders, strays, now.LSN)

@@ -21,12 +21,13 @@ type roll struct {
 	orders     Orders
 	generation uint64 // when it began
 	primary    string // likewise
-	early      bool   // the primary has not had connect-timeout to answer
+	began      Moment
+	early      bool // the primary has not had connect-timeout to answer
 	answers    []answer
 }
 
 func (u *Upstream) newRoll(by caller, paused bool) *roll {
-	r := &roll{u: u, by: by, orders: Orders{Fenced: u.Config().Fenced, Paused: paused}, generation: u.Generation(), primary: u.Primary()}
+	r := &roll{u: u, by: by, orders: Orders{Fenced: u.Config().Fenced, Paused: paused}, generation: u.Generation(), primary: u.Primary(), began: u.history.nextMoment()}
 	for _, address := range u.preferred() {
 		r.answers = append(r.answers, answer{Report: Report{Run: Run{Place: Place{Address: address}}}})
 	}
@@ -132,7 +133,7 @@ func (r *roll) conclude(ctx context.Context) (*backend.Conn, error) {
 		return r.takeBackend(errOvertaken)
 	}
 	was, choice := u.Memory(), r.choose(ctx)
-	u.noteStandby(r.reports())
+	u.noteStandby(r.reports(), r.began)
 	if choice.Objection != nil && r.by.kind == backend.Own {
 		u.candidate.Store(&choice.Candidate)
 	}

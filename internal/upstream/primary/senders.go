@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -63,29 +64,28 @@ func (s senders) names() []string {
 	return names
 }
 
-// required returns the senders for each of which every commit waits. There are none if another could stand in, if only until the next check.
-func (s senders) required() (required []sender) {
-	names := s.names()
-	for _, one := range s.all {
-		if slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, one.name) }) {
-			required = append(required, one)
+// members returns the senders whose word may release a commit. There are none if a stranger could stand in, if only until the next check.
+func (s senders) members() (members []sender) {
+	for _, name := range s.names() {
+		named := slices.DeleteFunc(slices.Clone(s.all), func(one sender) bool { return !strings.EqualFold(name, one.name) })
+		if name == "*" || len(named) > 1 {
+			return nil
+		} else if len(named) == 1 && !slices.Contains(members, named[0]) {
+			members = append(members, named[0])
 		}
 	}
-	if needs := backend.Quorum(s.setting); len(names) != needs || len(required) != needs || slices.Contains(names, "*") {
-		return nil
-	}
-	return required
+	return members
 }
 
 // reliable returns the setting if a failover could rest on it, or else nil.
 func (s senders) reliable() *string {
-	if slices.ContainsFunc(s.required(), func(one sender) bool { return one.slot != "" }) {
+	if slices.ContainsFunc(s.members(), func(one sender) bool { return one.slot != "" }) {
 		return &s.setting
 	}
 	return nil
 }
 
-// quorum says that each commit past a place in the log has waited for all its members, while backend.Strays has a value.
+// quorum says that each commit past a place in the log has waited for the standbys in a setting, while backend.Strays has a value.
 type quorum struct {
 	senders
 	strays, past uint64
@@ -93,14 +93,44 @@ type quorum struct {
 
 // follow takes what a check has read, in that order. Any change begins another quorum.
 func (q quorum) follow(s senders, strays, flushed uint64) quorum {
-	now := quorum{senders{s.setting, s.required()}, strays, flushed}
+	now := quorum{senders{s.setting, s.members()}, strays, flushed}
 	if now.setting == q.setting && strays == q.strays && slices.EqualFunc(now.all, q.all, func(a, b sender) bool { return a.pid == b.pid }) {
 		now.past = q.past
 	}
 	return now
 }
 
-// waitsFor reports whether every commit has reached the standby with a slot, which has the log up to lsn.
-func (q quorum) waitsFor(slot string, lsn uint64) bool {
-	return q.past <= lsn && feeds(q.all, slot, lsn)
+// spare returns how many of the named standbys a commit may have missed.
+func (q quorum) spare() int { return max(0, len(q.names())-backend.Quorum(q.setting)) }
+
+// has reports whether the standby with a slot is a member, and has the log from when the quorum began, given how far its own goes.
+func (q quorum) has(slot string, lsn uint64) bool { return q.past <= lsn && feeds(q.all, slot, lsn) }
+
+// waitsFor reports whether every commit has reached such a one.
+func (q quorum) waitsFor(slot string, lsn uint64) bool { return q.spare() == 0 && q.has(slot, lsn) }
+
+// reading is how much of the log a member had, at the latest moment at which it had no more.
+type reading struct {
+	slot string
+	lsn  uint64
+	at   Moment
+}
+
+// coveredUntil returns a moment before which each commit has reached the member with a slot, or another that then had no more
+// of the log than lsn. It is zero if there is none, and never if that member alone shows it.
+func (q quorum) coveredUntil(slot string, lsn uint64, readings []reading) Moment {
+	if !q.has(slot, lsn) {
+		return 0
+	}
+	latest := map[string]Moment{}
+	for _, r := range readings {
+		if r.lsn <= lsn {
+			latest[r.slot] = max(latest[r.slot], r.at)
+		}
+	}
+	latest[slot] = never
+	if moments := slices.Sorted(maps.Values(latest)); len(moments) > q.spare() {
+		return moments[len(moments)-1-q.spare()]
+	}
+	return 0
 }
