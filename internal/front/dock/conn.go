@@ -39,6 +39,7 @@ type Conn struct {
 	state    atomic.Int32
 	readable atomic.Bool
 	evicted  atomic.Bool
+	heard    time.Duration // when the dock last had an event of it
 	worker   Worker
 	unsent   []byte
 	left     chan any // ends the stay, with the worker's panic if it had one

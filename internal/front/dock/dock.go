@@ -9,6 +9,7 @@ package dock
 import (
 	"fmt"
 	"sync"
+	"time"
 )
 
 // Dock watches the sockets of docked connections.
@@ -40,8 +41,9 @@ func New() (*Dock, error) {
 
 // Close stops the Dock. No connection may be docked.
 func (d *Dock) Close() {
-	d.poller.close()
+	d.poller.stop()
 	<-d.done
+	d.poller.close()
 }
 
 // Len returns the number of docked connections.
@@ -54,18 +56,42 @@ func (d *Dock) Len() int {
 func (d *Dock) watch() {
 	defer close(d.done)
 	var ready []*Conn
-	for events := range d.poller.events {
+	var pace pace
+	for began := time.Now(); ; {
+		events := d.poller.wait()
+		if events == nil {
+			return
+		}
+		now := time.Since(began)
+		pace.look(now)
 		ready = ready[:0]
 		d.mu.Lock()
 		for _, e := range events {
 			// An event may be left from a descriptor's last owner. That only costs the new one a look.
-			if c := d.berths[e.fd]; c != nil && c.notice(e) {
-				ready = append(ready, c)
+			if c := d.berths[e.fd]; c != nil {
+				pace.note(now - c.heard)
+				if c.heard = now; c.notice(e) {
+					ready = append(ready, c)
+				}
 			}
 		}
 		d.mu.Unlock()
-		d.crew.add(ready...)
+		d.serve(ready)
 		clear(ready)
+		if left := now + pace.rest() - time.Since(began); left > 0 && len(events) <= 2*gathered {
+			d.poller.rest(left)
+		}
+	}
+}
+
+// serve does a look's work itself if that is little, since waking a thread for it would cost as much.
+func (d *Dock) serve(ready []*Conn) {
+	if len(ready) > 2*gathered {
+		d.crew.add(ready...)
+		return
+	}
+	for _, c := range ready {
+		c.serve()
 	}
 }
 

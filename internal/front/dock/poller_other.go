@@ -4,6 +4,7 @@ package dock
 
 import (
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,8 +17,10 @@ const (
 
 type poller struct{}
 
-func newPoller() (*poller, error)         { return &poller{}, nil }
-func (*poller) add(int) error             { return errors.ErrUnsupported }
-func (*poller) remove(int)                {}
-func (*poller) close()                    {}
-func (*poller) events(func([]event) bool) {}
+func newPoller() (*poller, error)  { return &poller{}, nil }
+func (*poller) add(int) error      { return errors.ErrUnsupported }
+func (*poller) remove(int)         {}
+func (*poller) close()             {}
+func (*poller) stop()              {}
+func (*poller) rest(time.Duration) {}
+func (*poller) wait() []event      { return nil }
