@@ -77,7 +77,7 @@ func oneUpstream(ctx context.Context, cfg *config.Config, nodes int, log *slog.L
 	}
 	findings = append(findings, logins(ctx, cfg, upstream, log)...)
 	if !db.standby {
-		findings = append(findings, db.durability(), db.checkpoints(), db.failover())
+		findings = append(findings, db.durability(), db.checkpoints(), db.memory(), db.failover())
 	}
 	findings = append(findings, db.budget(nodes, cfg.Pool.MaxBackends))
 	findings = append(findings, ownBackends(ctx, upstream, cfg.Session.OwnBackendRoles(), cmp.Or(cfg.Pool.MaxBackends, share.OfEach(db.Connections, nodes)))...)

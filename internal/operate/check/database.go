@@ -22,6 +22,8 @@ SELECT pg_catalog.json_build_object(
 	'Fsync', pg_catalog.current_setting('fsync')::bool,
 	'FullPageWrites', pg_catalog.current_setting('full_page_writes')::bool,
 	'WALCompression', pg_catalog.current_setting('wal_compression'),
+	'HugePages', coalesce(pg_catalog.current_setting('huge_pages_status', true), pg_catalog.current_setting('huge_pages')),
+	'HugePagesNeeded', pg_catalog.current_setting('shared_memory_size_in_huge_pages')::int,
 	'SynchronousCommit', pg_catalog.current_setting('synchronous_commit'),
 	'SynchronousStandbys', pg_catalog.current_setting('synchronous_standby_names'),
 	'LacksBarrier', NOT ` + backend.MayBarrierSQL + `,
@@ -43,6 +45,8 @@ type database struct {
 	Fsync               bool
 	FullPageWrites      bool
 	WALCompression      string
+	HugePages           string // "try" if the server does not tell
+	HugePagesNeeded     int    // negative on a system without them
 	SynchronousCommit   string
 	SynchronousStandbys string
 	Replicas            int
@@ -133,6 +137,19 @@ func (db database) checkpoints() Finding {
 		return s.is(OK, "wal_compression is off; if heavy inserts slow down as each checkpoint begins, try lz4 and a larger max_wal_size")
 	}
 	return s.is(OK, "wal_compression is %s", db.WALCompression)
+}
+
+// memory names huge pages, without which each new backend faults in the buffers again. See journal/tail-of-a-checkpoint.md.
+func (db database) memory() Finding {
+	const s subject = "memory"
+	const worthwhile = 512 // a gigabyte, at the usual size
+	switch {
+	case db.HugePages == "on":
+		return s.is(OK, "the server uses huge pages")
+	case db.HugePagesNeeded < worthwhile:
+		return s.is(OK, "huge pages would gain this server little")
+	}
+	return s.is(OK, "huge_pages is %s; for heavy inserts, reserve %d of them by vm.nr_hugepages, and set it to on", db.HugePages, db.HugePagesNeeded)
 }
 
 func (db database) failover() Finding {
