@@ -45,7 +45,7 @@ const maxStats = 10_000
 
 // of returns the counts of a statement. When the log is full, it forgets those with the fewest rows.
 func (l *statsLog) of(login backend.Login, table, sql string) *shapeStats {
-	key := ShapeInfo{Database: login.Database, User: login.User, Table: table, Statement: WithoutValues([]byte(sql), sqltext.Dialect{StandardStrings: true})}
+	key := ShapeInfo{Database: login.Database, User: login.User, Table: table, Statement: withoutValues(sql)}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.byName == nil {
@@ -88,10 +88,10 @@ func (e *Engine) Shapes() []ShapeInfo {
 	return list
 }
 
-// WithoutValues masks the literals that lifting leaves in a statement.
-func WithoutValues(text []byte, d sqltext.Dialect) string {
+// withoutValues masks the literals that lifting leaves in a statement.
+func withoutValues(sql string) string {
 	var out strings.Builder
-	sql, lexer, copied := string(text), sqltext.NewLexer(text, d), 0
+	lexer, copied := sqltext.NewLexer([]byte(sql), sqltext.Dialect{StandardStrings: true}), 0
 	for t := lexer.Next(); t.Kind != sqltext.EOF; t = lexer.Next() {
 		if t.Kind == sqltext.String || t.Kind == sqltext.BitString || t.Kind == sqltext.Number || t.Kind == sqltext.Invalid {
 			out.WriteString(sql[copied:t.Start] + "?")

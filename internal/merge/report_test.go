@@ -1,13 +1,9 @@
 package merge
 
-import (
-	"testing"
-
-	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
-)
+import "testing"
 
 func TestReportedStatementsHoldNoValues(t *testing.T) {
-	got := WithoutValues([]byte(`insert into t values ($1) on conflict (k) do update set a = 'secret', b = 42`), sqltext.Dialect{StandardStrings: true})
+	got := withoutValues(`insert into t values ($1) on conflict (k) do update set a = 'secret', b = 42`)
 	if want := `insert into t values ($1) on conflict (k) do update set a = ?, b = ?`; got != want {
 		t.Fatalf("got %s", got)
 	}

@@ -143,3 +143,25 @@ func TestScriptsWithMergedReads(t *testing.T) {
 		}
 	}
 }
+
+// Texts that never come again ride too, each with a Parse of its own, unless a literal changes what they may do.
+func TestReadsWithEverNewLiteralsRide(t *testing.T) {
+	eachRidingStage(t, nil, func(t *testing.T, s *stage) {
+		p := s.connect(t, func(db harness.Target) harness.Target { return db.With("app.known", "yes") })
+		play := func(i int, setting string) (merged int) {
+			sql, before := fmt.Sprintf("SELECT id + %d, current_setting('%s') FROM item ORDER BY id OFFSET %[1]d LIMIT 2 /* %[1]d */", i, setting), s.reads(t, "merged")
+			for _, step := range []harness.Step{harness.Query(sql), harness.Extended(sql)} {
+				s.same(t, step, p.direct.Do(step), p.proxied.Do(step))
+			}
+			return s.reads(t, "merged") - before
+		}
+		for i := range 30 {
+			if merged := play(i, "app.known"); merged != 2 {
+				t.Fatalf("%d of round %d were merged", merged, i)
+			}
+		}
+		if play(30, "transaction_read_only") != 0 {
+			t.Error("a read of its transaction's mode was merged")
+		}
+	})
+}

@@ -39,7 +39,7 @@ const (
 const MaxRows = 200
 
 const (
-	maxAnswer = 64 << 10 // bytes
+	maxAnswer = 32 << 10 // bytes
 
 	// timeEvery is how often a lane's convoy reads the server's clock between its groups.
 	timeEvery = plain.Moment(2 * time.Millisecond)
@@ -174,10 +174,16 @@ func (t *trip) encodeRead(i, n int) {
 	l, g, r := t.line, &t.groups[i], t.reads[n]
 	if r.Replies, r.Description = r.Replies[:0], nil; len(r.bind) == 0 {
 		return
+	} else if g.form.Loose && t.driver.Verdict(new(plain.Parse(r.sql, g.form.Dialect, g.form.Types))) != g.verdict { // its values matter
+		t.settle(n, alone)
+		return
 	}
 	var name []byte
-	if r.custom {
-		l.Send, l.Unnamed = wire.AppendDescribe(wire.AppendParse(l.Send, "", g.form.SQL, g.form.Types), wire.KindStatement, ""), nil
+	if sql := g.form.SQL; r.custom {
+		if g.form.Loose {
+			sql = r.sql
+		}
+		l.Send, l.Unnamed = wire.AppendDescribe(wire.AppendParse(l.Send, "", sql, g.form.Types), wire.KindStatement, ""), nil
 		t.steps = append(t.steps, step{acknowledged, i, n}, step{describesRead, i, n})
 	} else {
 		name = g.copy.Name

@@ -73,8 +73,12 @@ func (q *lane) formOf(req *request.Request, st *prepared.Statement, key *form.Ke
 	default:
 		key.Set(st.SQL, st.Params())
 	}
-	f := q.forms.find(key.Bytes)
-	if st.Desc != nil { // so its types will not change
+	f := q.forms.find(key, st)
+	switch {
+	case f == nil:
+	case f.Loose && !req.Simple && (!req.Parses || !req.Binds || sqltext.HasClockWord(st.SQL)): // it is read only now, and then never again
+		return nil
+	case st.Desc != nil: // so its types will not change
 		st.Form = f
 	}
 	return f
@@ -171,7 +175,7 @@ func (q *lane) load(reads []*read, leased bool) []*read {
 	now := plain.Now()
 	q.mu.Lock()
 	reads = q.takeWhile(func(r *read) bool {
-		n, cost, size = n+1, cost+r.cost, size+len(r.bind)+readOverhead
+		n, cost, size = n+1, cost+r.cost, size+len(r.bind)+len(r.sql)+readOverhead
 		return !leased || n == 1 || n <= maxReads && cost <= q.depot.cfg.Budget() && size <= relay.MaxAhead/2
 	}, reads)
 	q.starting, q.lastAt = q.starting-1, now

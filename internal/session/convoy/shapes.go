@@ -19,7 +19,7 @@ type countLog struct {
 const maxCounted = 1000
 
 func (l *countLog) of(login backend.Login, f *form.Form) *form.Counts {
-	key := merge.ShapeInfo{Database: login.Database, User: login.User, Statement: merge.WithoutValues(f.SQL, f.Dialect)}
+	key := merge.ShapeInfo{Database: login.Database, User: login.User, Statement: string(form.AppendMasked(nil, f.SQL, f.Dialect))}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.byName == nil {

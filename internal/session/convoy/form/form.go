@@ -32,9 +32,13 @@ type Form struct {
 	// plans, so that 1 / $1 fails for a zero even if no row is found. That cannot happen to a value that is only compared.
 	Generic bool
 
+	// Loose says that it stands for all texts that differ from SQL in their literals and comments. Each read is then parsed by itself.
+	Loose bool
+
 	Standing
 	Counts *Counts
 
+	spawned     atomic.Int32
 	proof       atomic.Pointer[Proof]
 	description atomic.Pointer[merge.Description]
 }
@@ -53,6 +57,22 @@ func New(key []byte, d sqltext.Dialect) *Form {
 	for oid := range slices.Chunk(types, 4) {
 		f.Types = append(f.Types, binary.BigEndian.Uint32(oid))
 	}
+	return f.read(sql)
+}
+
+// NewLoose returns the loose form of a statement.
+func NewLoose(key, sql []byte, types []uint32, d sqltext.Dialect) *Form {
+	return (&Form{Key: string(key), Dialect: d, Types: slices.Clone(types), Loose: true}).read(bytes.Clone(sql))
+}
+
+// Spawn reports whether one more of a loose form's texts may have a form of its own. Each takes a statement on every backend.
+func (f *Form) Spawn() bool {
+	const most = 16
+	return f.spawned.Load() < most && f.spawned.Add(1) <= most
+}
+
+func (f *Form) read(sql []byte) *Form {
+	d := f.Dialect
 	f.SQL, f.Claim = sql, plain.Parse(sql, d, f.Types)
 	f.Summary.Classify(sql, d)
 	for s := newScanner(sql, d); s.next(); {
@@ -68,7 +88,7 @@ func New(key []byte, d sqltext.Dialect) *Form {
 	case f.Obstacle != "":
 	case !text.Plannable || text.Writes || len(text.Commands) > 0 || text.Signal.Function != "":
 		f.Obstacle = NotARead
-	case text.Strings && len(classify.ClockLiterals(sql, d)) > 0:
+	case !f.Loose && text.Strings && len(classify.ClockLiterals(sql, d)) > 0:
 		f.Obstacle = "it has a literal such as 'now' or 'today', which a shared statement would keep"
 	}
 	return f
