@@ -41,7 +41,7 @@ func (cmd *explainCommand) explainRead(ctx context.Context, p planner, login bac
 	prover.Vouch(cmd.Session.PlainFunctions)
 	verdicts := []*plain.Verdict{prover.Prove(&f.Claim, nil, func() []string { return []string{plain.Unknown} })}
 	_, _ = prover.Refresh(check.Asker(ctx, conn), 0, verdicts) // what it cannot settle is an obstacle
-	switch why := convoy.Obstacle(cmd.Session.Convoy, p.engine.IsOff, f, verdicts[0]); {
+	switch why := convoy.Obstacle(cmd.Session.Convoy, p.engine.MergingOff(), f, verdicts[0]); {
 	case f.Obstacle == "" && verdicts[0].Kinds.Has(plain.Writes): // a call
 		return nil, nil
 	case why != "":

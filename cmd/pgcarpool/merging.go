@@ -9,6 +9,14 @@ import (
 type merging struct {
 	*merge.Engine
 	convoys *convoy.Depot
+	standby bool
+}
+
+func (m merging) SetMergingOff(tables []string) {
+	if m.convoys.SetOff(tables); m.standby { // each write gets the server's refusal
+		tables = []string{""}
+	}
+	m.Engine.SetMergingOff(tables)
 }
 
 func (m merging) Shapes() []merge.ShapeInfo { return append(m.Engine.Shapes(), m.convoys.Shapes()...) }

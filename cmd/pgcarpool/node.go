@@ -112,7 +112,7 @@ func (n *node) assemble(cfg *config.Config, inherited map[string]legacy) (err er
 		}
 		n.upstreams = append(n.upstreams, u)
 		gated = append(gated, auth.Upstream{Name: one.Name, Config: one.Auth, DB: u.pool, Candidate: u.pool.Candidate, Metrics: u.metrics, Log: u.log})
-		shown = append(shown, admin.Upstream{Name: one.Name, Standby: one.Backend.Standby, Backends: u.pool, Merging: merging{u.engine, u.sessions.Convoys}, Sessions: u.sessions, Order: u.orders.Give})
+		shown = append(shown, admin.Upstream{Name: one.Name, Standby: one.Backend.Standby, Backends: u.pool, Merging: merging{u.engine, u.sessions.Convoys, one.Backend.Standby}, Sessions: u.sessions, Order: u.orders.Give})
 	}
 	if n.gate, err = auth.NewGate(cfg.Auth, gated, n.metrics, n.log); err != nil {
 		return err

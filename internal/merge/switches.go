@@ -2,7 +2,6 @@ package merge
 
 import (
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
@@ -27,13 +26,6 @@ func (e *Engine) SetMergingOff(tables []string) {
 
 // MergingOff lists what SetMergingOff has turned off.
 func (e *Engine) MergingOff() []string { return slices.Clone(e.switches.list()) }
-
-// IsOff reports whether merging is turned off for all tables, or for one that has any of these names, in whichever schema.
-func (e *Engine) IsOff(tables []string) bool {
-	return slices.ContainsFunc(e.switches.list(), func(off string) bool {
-		return off == "" || slices.ContainsFunc(tables, func(name string) bool { return off == name || strings.HasSuffix(off, "."+name) })
-	})
-}
 
 func (w *switches) list() []string {
 	if names := w.names.Load(); names != nil {

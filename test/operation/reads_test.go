@@ -1,6 +1,7 @@
 package operation
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -51,4 +52,30 @@ func TestOperatorSeesAndSteersReads(t *testing.T) {
 	if console.MustQuery(t, "ENABLE MERGING item"); !merges() {
 		t.Error("no read was merged after ENABLE MERGING")
 	}
+}
+
+func TestReadsMergeOnAStandbyAndNeverMoveToAnother(t *testing.T) {
+	t.Parallel()
+	const read = "SELECT count(*) FROM events"
+	proxy, replica, standbys := withStandbys(t, harness.Installs(t)[0], "--convoy-from=0")
+	merges := func(c *harness.Client) func() bool {
+		return func() bool {
+			before := proxy.Metrics(t)
+			wantRows(t, c.MustQuery(t, read), "1")
+			return proxy.Metrics(t).Since(before).Sum("pgcarpool_reads_total", `outcome="merged"`) == 1
+		}
+	}
+	old := replica.Dial(t)
+	harness.Eventually(t, "a read to be merged", merges(old))
+	first := old.MustQuery(t, serversAddress)[0]
+	harness.Must(t, standbys[first].Crash())
+	delete(standbys, first)
+	if replies := old.Query(read); !replies.Failed() {
+		t.Errorf("a client has moved to a standby that may be behind what it had read: %s", replies)
+	}
+	for address := range standbys {
+		proxy.AwaitLog(t, "address="+address)
+	}
+	awaitStatus(t, proxy, "/readyz/reads", http.StatusOK)
+	harness.Eventually(t, "a read to be merged on the other", merges(replica.Dial(t)))
 }

@@ -60,7 +60,7 @@ func (a Adviser) judgeIn(ctx context.Context, database string, statements []*sta
 // wouldRide reports whether a statement is a read that convoys would take.
 func (a Adviser) wouldRide(st *statement, v *plain.Verdict) bool {
 	f := convoy.FormOf(mend(st.SQL), dialect)
-	return f != nil && !st.Writes && convoy.Obstacle(a.Convoy, a.Engine.IsOff, f, v) == "" &&
+	return f != nil && !st.Writes && convoy.Obstacle(a.Convoy, a.Engine.MergingOff(), f, v) == "" &&
 		st.Rows/st.Calls <= convoy.MaxRows && st.Millis/st.Calls <= 1000*a.Convoy.Budget().Seconds()
 }
 

@@ -31,7 +31,7 @@ import (
 // Depot has the lanes of one upstream.
 type Depot struct {
 	cfg       options.Convoy
-	isOff     func(tables []string) bool
+	off       atomic.Pointer[Off]
 	contained *contain.Place
 	merged    prometheus.Counter
 	replayed  prometheus.Counter
@@ -49,14 +49,14 @@ type laneKey struct {
 	settings, parsing settings.Set
 }
 
-// NewDepot returns one with no lanes. isOff reports whether merging is turned off for any of some tables, or for all.
-func NewDepot(cfg options.Convoy, isOff func(tables []string) bool, reg prometheus.Registerer, log *slog.Logger) *Depot {
+// NewDepot returns one with no lanes.
+func NewDepot(cfg options.Convoy, reg prometheus.Registerer, log *slog.Logger) *Depot {
 	f := promauto.With(reg)
 	reads := f.NewCounterVec(prometheus.CounterOpts{
 		Name: "pgcarpool_reads_total", Help: "Reads that have joined a convoy, by whether that answered them or they then ran alone.",
 	}, []string{"outcome"}).WithLabelValues
 	return &Depot{
-		cfg: cfg, isOff: isOff, contained: contain.At("convoy", reg, log), merged: reads("merged"), replayed: reads("replayed"), lanes: map[laneKey]*lane{},
+		cfg: cfg, contained: contain.At("convoy", reg, log), merged: reads("merged"), replayed: reads("replayed"), lanes: map[laneKey]*lane{},
 		sizes: f.NewHistogram(prometheus.HistogramOpts{
 			Name: "pgcarpool_convoy_reads", Help: "Reads that were sent in one transaction.", Buckets: prometheus.ExponentialBuckets(1, 2, 8),
 		}),

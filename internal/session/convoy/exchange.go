@@ -175,7 +175,7 @@ func (t *trip) encodeRead(i, n int) {
 	if r.Replies, r.Description = r.Replies[:0], nil; len(r.bind) == 0 {
 		return
 	} else if g.form.Loose && t.driver.Verdict(new(plain.Parse(r.sql, g.form.Dialect, g.form.Types))) != g.verdict { // its values matter
-		t.settle(n, alone)
+		t.blame(n, form.Failed)
 		return
 	}
 	var name []byte

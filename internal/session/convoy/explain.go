@@ -21,8 +21,8 @@ func FormOf(sql string, d sqltext.Dialect) *form.Form {
 	return form.New(key.Bytes, d)
 }
 
-// Obstacle returns why a node would not merge a form that has a verdict, or "". isOff is as for NewDepot.
-func Obstacle(cfg options.Convoy, isOff func(tables []string) bool, f *form.Form, v *plain.Verdict) string {
+// Obstacle returns why a node would not merge a form that has a verdict, or "".
+func Obstacle(cfg options.Convoy, off Off, f *form.Form, v *plain.Verdict) string {
 	p := f.Judge(v)
 	switch why := cmp.Or(f.Obstacle, p.Obstacle); {
 	case why != "":
@@ -31,7 +31,7 @@ func Obstacle(cfg options.Convoy, isOff func(tables []string) bool, f *form.Form
 		return "convoy-timeout is 0"
 	case len(f.SQL) > maxRequest:
 		return "it is longer than 8 KB"
-	case isOff(p.Tables):
+	case off.has(p.Tables):
 		return merge.ReasonOff
 	}
 	return ""
