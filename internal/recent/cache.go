@@ -21,6 +21,9 @@ type Cache[K comparable, V any] struct {
 	Capacity int
 	Load     func(K) (V, error) // runs in its own goroutine, and must bound its time
 
+	// Stagger, if set and positive, lets a load begin that long after one that still runs, for a caller who cannot use that.
+	Stagger func() time.Duration
+
 	mu      sync.Mutex
 	entries map[K]*entry[V]
 }
@@ -81,6 +84,12 @@ func (c *Cache[K, V]) find(key K, since time.Time) (value V, running *load[V], b
 	if age < c.MaxAge {
 		return e.value, nil, false
 	}
+	if began := e.running.began; c.Stagger != nil && !began.IsZero() && began.Before(since) {
+		if gap := c.Stagger(); gap > 0 {
+			e.running = &load[V]{done: make(chan struct{})}
+			go c.run(key, e, e.running, gap-time.Since(began))
+		}
+	}
 	return value, e.running, !e.running.began.IsZero()
 }
 
@@ -117,10 +126,14 @@ func (c *Cache[K, V]) run(key K, e *entry[V], l *load[V], delay time.Duration) {
 	l.value, l.err = c.Load(key)
 
 	c.mu.Lock()
-	if l.err == nil {
-		*e = entry[V]{value: l.value, loaded: l.began}
-	} else {
+	later := e.running
+	if l.err != nil {
 		*e = entry[V]{failed: time.Now()}
+	} else if l.began.After(e.loaded) {
+		*e = entry[V]{value: l.value, loaded: l.began}
+	}
+	if e.running = later; later == l {
+		e.running = nil
 	}
 	c.mu.Unlock()
 	close(l.done)

@@ -22,7 +22,7 @@ import (
 // profileLogin returns the login and the settings under which to read the profile of a client with some settings.
 func (s *session) profileLogin(values settings.Set) (backend.Login, settings.Set) {
 	login := s.fullLogin()
-	if s.env.Loan != nil && s.lending.Scarce() {
+	if s.env.Loan != nil && s.advice.LendsProfiles() {
 		login.Startup, values = s.env.Loan.Split(values)
 	}
 	return login, values
@@ -30,7 +30,7 @@ func (s *session) profileLogin(values settings.Set) (backend.Login, settings.Set
 
 // loanFor says whether a request can begin on a lent backend, as far as the definitions are known.
 func (s *session) loanFor(n need, pins bool) pool.Loan {
-	if s.env.Loan == nil || s.env.ResetsName || pins || n.first == nil || n.overtaken || !s.env.Lent && !s.lending.Scarce() && !n.refused {
+	if s.env.Loan == nil || s.env.ResetsName || pins || n.first == nil || n.overtaken || !s.env.Lent && !s.advice.Scarce() && !n.refused {
 		return pool.NoLoan
 	}
 	text, v := s.summaryOf(n.first), s.resolve(n.first, n.params)
@@ -39,7 +39,7 @@ func (s *session) loanFor(n need, pins bool) pool.Loan {
 	case !fits:
 	case n.class != pool.Session || s.current.Syncs && !s.current.Continues && !text.Opens && !s.txn.Deferred():
 		return pool.LoneLoan
-	case !s.lending.Unfit():
+	case !s.advice.Unfit():
 		return pool.LongerLoan
 	}
 	return pool.NoLoan
@@ -50,7 +50,7 @@ func (s *session) chooseLoan(n *need, pins bool) {
 	if n.loan = s.loanFor(*n, pins); n.unfit {
 		n.loan = pool.NoLoan
 	}
-	lent := n.loan != pool.NoLoan && s.lending.Lends(n.loan) != n.refused
+	lent := n.loan != pool.NoLoan && s.advice.Lends(n.loan) != n.refused
 	if lent != s.env.Lent {
 		s.setSettings(s.env.SetLent(lent))
 	}
@@ -72,7 +72,7 @@ func mayRunCode(text *classify.Summary, kinds plain.Kinds) bool {
 // refusesLoan fails a statement that must not run on a lent backend, if it is on one.
 func (s *session) refusesLoan(text *classify.Summary, v *plain.Verdict) bool {
 	l, loan := s.link, s.env.Loan
-	if loan == nil || !s.env.Lent && s.lending.Unfit() {
+	if loan == nil || !s.env.Lent && s.advice.Unfit() {
 		return false
 	}
 	fits := s.fitsLoan(text, v, s.inBlock())
@@ -80,7 +80,7 @@ func (s *session) refusesLoan(text *classify.Summary, v *plain.Verdict) bool {
 		fits = fits && !l.work.mixed && loan.MayRestore(text, v, l.work.reach.Runs || !s.inBlock()) && (!text.Has(classify.DiscardAll) || s.holds != 0)
 	}
 	if !fits && !v.Unread && (l.Bound || v.Kinds.Has(plain.RunsCode) && text.Plannable && text.Count == 1) { // such code is likely to come in a transaction too
-		s.lending.NoteUnfit()
+		s.advice.NoteUnfit()
 	}
 	if !fits && s.env.Lent {
 		l.Fail(sqlerr.Lent())
@@ -178,7 +178,7 @@ func (s *session) vetLentInBlock() error {
 	} else if refusal == nil {
 		return err
 	}
-	s.lending.NoteUnfit()
+	s.advice.NoteUnfit()
 	l.Fail(refusal)
 	l.Sync(relay.Hidden())
 	return l.Exchange()

@@ -1,6 +1,6 @@
 # Hundreds of busy roles wait for logins
 
-**Open.** Case: `hang-some-of-many-busy-roles-starve-and-get-53000`. Found by a model testing a role for each tenant.
+[Since fixed](../many-roles.md). Case: `hang-some-of-many-busy-roles-starve-and-get-53000`. Found by a model testing a role for each tenant.
 
 **How it shows.** With 260 busy roles on 24 backends, a few inserts wait for 30 s and get 53000.
 

@@ -95,10 +95,20 @@ func newLiveAuthority(db Database, query string, reg prometheus.Registerer, log 
 	}, []string{"kind"})
 	age := db.LoginCache()
 	l.stamps.MaxAge, l.stamps.Capacity, l.stamps.Load = age, maxCached, l.loadStamp
+	l.stamps.Stagger = func() time.Duration { return stagger(db.Trip()) }
 	l.logins.MaxAge, l.logins.Capacity, l.logins.Load = age, maxCached, l.loadLogin
 	l.mayRead.MaxAge, l.mayRead.Capacity, l.mayRead.Load = age, 1, l.loadMayRead
 	l.stored.MaxAge, l.stored.Capacity, l.stored.Load = age, maxCached, l.loadStored
 	return l
+}
+
+// stagger returns how soon a stamp may follow one that is under way. To wait for a distant server's answer would cost a login half a round trip more.
+func stagger(trip time.Duration) time.Duration {
+	const near, inFlight = 2 * time.Millisecond, 8
+	if trip < near {
+		return 0
+	}
+	return trip / inFlight
 }
 
 // since returns an authority that knows of every change made to a login's identity, rights and defaults before

@@ -41,6 +41,7 @@ type Database interface {
 	HasIdentRule(context.Context, backend.Login, backend.Replication) (bool, error)
 	Down() bool
 	LoginCache() time.Duration
+	Trip() time.Duration
 	System() string
 	PausedOn() string
 	PausedSince() time.Time

@@ -43,11 +43,15 @@ func preparedName(i int) string { return "pgcarpool own " + strconv.Itoa(i) }
 
 // run sends request and then an execution of a statement.
 func (c *Conn) run(ctx context.Context, request []byte, statement string, args []string) ([][]string, error) {
+	return c.exchangeRows(ctx, execution(request, statement, args))
+}
+
+func execution(request []byte, statement string, args []string) []byte {
 	bind := wire.Bind{Statement: []byte(statement)}
 	for _, arg := range args {
 		bind.Params = append(bind.Params, append([]byte{}, arg...))
 	}
-	return c.exchangeRows(ctx, wire.AppendSync(wire.AppendExecute(bind.Append(request), "", 0)))
+	return wire.AppendSync(wire.AppendExecute(bind.Append(request), "", 0))
 }
 
 func (c *Conn) exchangeRows(ctx context.Context, request []byte) (rows [][]string, err error) {

@@ -112,7 +112,7 @@ type Account struct {
 	byStartup  map[settings.Startup]int
 	leaving    int // members that have been evicted
 	heldSince  time.Time
-	lending    Lending
+	advice     Advice
 
 	standing     Standing
 	lost         time.Time // when the server last terminated one of the login's backends

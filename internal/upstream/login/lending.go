@@ -12,8 +12,8 @@ import (
 // backends. A transaction may be refused a later statement, so it is lent one only once they evict each other.
 // The exported methods need no lock. See journal/lent-backends.md.
 type Lending struct {
-	scarce, unfit atomic.Bool
-	lone, longer  demand // of single statements, and of all other transactions
+	scarce, outnumbered, unfit atomic.Bool
+	lone, longer               demand // of single statements, and of all other transactions
 }
 
 // demand is whether one kind of request is lent backends.
@@ -35,6 +35,9 @@ const (
 
 // Scarce reports whether the node has too few backends for all sets of parameters.
 func (l *Lending) Scarce() bool { return l.scarce.Load() }
+
+// LendsProfiles reports whether a backend with a new client's parameters would not last until its first statement.
+func (l *Lending) LendsProfiles() bool { return l.Scarce() || l.outnumbered.Load() }
 
 func (l *Lending) of(loan ledger.Loan) *demand {
 	if loan == ledger.LoneLoan {
@@ -60,8 +63,14 @@ func (l *Lending) NoteUnfit() { l.unfit.Store(true) }
 // Unfit reports whether there has been one.
 func (l *Lending) Unfit() bool { return l.unfit.Load() }
 
-// Lending returns the account's.
-func (a *Account) Lending() *Lending { return &a.lending }
+// Advice is what sessions may read of an account without its owner's lock.
+type Advice struct {
+	Lending
+	Unmerged atomic.Bool // see ledger.Unmerged
+}
+
+// Advice returns the account's.
+func (a *Account) Advice() *Advice { return &a.advice }
 
 // NoteDial takes one for a request that could have done with a lent backend.
 func (l *Lending) NoteDial(of ledger.Loan, evicts bool, now time.Time) {
@@ -80,7 +89,8 @@ func (l *Lending) NoteDial(of ledger.Loan, evicts bool, now time.Time) {
 
 // tendLending follows a change of the clients, the budget or the time.
 func (a *Account) tendLending(now time.Time) {
-	l := &a.lending
+	l := &a.advice.Lending
+	l.outnumbered.Store(a.all.startups > a.all.ledger.Limit(ledger.Session))
 	l.scarce.Store(len(a.byStartup) > 1 && a.all.startups*backendsForEachSet > a.all.ledger.Limit(ledger.Session) && !a.group.Limited())
 	for _, of := range []ledger.Loan{ledger.LoneLoan, ledger.LongerLoan} {
 		d := l.of(of)

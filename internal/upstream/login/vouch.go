@@ -107,6 +107,7 @@ func (a *Account) EvictFallen(now time.Time) {
 // Tend does what depends on time. A backend vouches for those that it has outlived by longer than a purge takes.
 func (a *Account) Tend(paused bool, now time.Time) {
 	a.tendLending(now)
+	a.advice.Unmerged.Store(a.all.ledger.Unmerged(a.group))
 	a.standing.Forget(now.Add(-longestPurge))
 	if a.vetting == vetted && !paused && a.RecheckDue(now) && a.group.Has(a.Lives) { // a dial asks by itself
 		a.vetSoon()

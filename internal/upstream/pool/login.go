@@ -26,29 +26,6 @@ func (p *Pool) Stamp(ctx context.Context, database, user string) (logins.Stamp, 
 	return stamp, err
 }
 
-// queryStamp is QueryOwn, after which no earlier reload is left uncounted.
-func (p *Pool) queryStamp(ctx context.Context, sql string, args ...string) (rows [][]string, err error) {
-	var lease *Lease
-	acquire := func() (_ *Lease, err error) {
-		lease, err = p.acquireOwn(ctx, Request{stamps: true})
-		return lease, err
-	}
-	err = p.lookUp(ctx, acquire, uncancelled(func(ctx context.Context, conn *backend.Conn) error {
-		asked := time.Now()
-		if rows, err = conn.QueryPrepared(ctx, sql, args...); err != nil {
-			return err
-		}
-		lease.change(func(s *ledger.Slot) {
-			if !s.IsHearer() {
-				p.reloads.NoteBad()
-			}
-			p.step(ledger.Stamped{Group: s.Group(), At: asked})
-		})
-		return nil
-	}))
-	return rows, err
-}
-
 // Verify opens a new backend with exactly this login, whose role had the stamp before.
 // The error is a *backend.Refusal if the server said no.
 func (p *Pool) Verify(ctx context.Context, login backend.Login, before logins.Stamp) (logins.Admission, error) {

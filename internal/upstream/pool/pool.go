@@ -36,11 +36,13 @@ type Pool struct {
 	monitor    *primary.Monitor
 	node       *share.Node
 	reloads    logins.Reloads
+	line       ownLine
 	stamps     logins.Stamps
 	passing    logins.Passing
 	profiles   *logins.Profiles
 	dateStyles *logins.DateStyles
 	loginCache time.Duration
+	rotates    atomic.Bool
 	stillSince atomic.Uint64             // see Tell
 	resumed    atomic.Pointer[time.Time] // when the last pause ended
 	orphans    atomic.Pointer[gate.Orphans]
@@ -65,6 +67,7 @@ type Pool struct {
 	herald       func(context.Context, Accepted)
 	entered      []process                // replication connections that a pause waits for
 	senderLogins int                      // see enterLogin
+	readers      map[string]backend.Login // by database; see Reader
 	replacing    map[*logins.Account]bool // see replacePinned
 
 	calm                context.Context // ends with the primary's generation, and when an outage begins
@@ -80,7 +83,7 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	}
 	p := &Pool{
 		upstream: upstream, log: log, loginCache: config.LoginCache, replacing: map[*logins.Account]bool{},
-		senderTrial: make(chan struct{}, 1),
+		readers: map[string]backend.Login{}, senderTrial: make(chan struct{}, 1),
 	}
 	p.spareRequests.New = func() any { return &ledger.Request{Done: make(chan struct{}, 1)} }
 	p.ctx, p.stop = context.WithCancel(context.Background())
@@ -90,6 +93,7 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	p.ledger = ledger.New(&p.gate, p.dialWrites, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	p.accounts = logins.NewAccounts(p.ledger, logins.Effects{Step: p.step, Later: p.later, Vet: p.vetSoon}, log)
 	p.monitor = primary.NewMonitor(upstream, monitored{p}, log)
+	p.line.waiting = make(chan *question, mostUnanswered)
 	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.queryStamp, &p.reloads, log
 	p.passing.Snapshots.With = p.withSnapshotter
 	p.profiles = logins.NewProfiles(config.LoginCache, &p.reloads, p.lookUpAs)

@@ -42,6 +42,7 @@ func (p *Pool) sweep() {
 	}
 	p.closeIdle(func(s *ledger.Slot) bool { return !s.Conn().Alive() })
 	p.evictBarred()
+	p.tendRotation()
 	for a := range p.accounts.All() {
 		a.Tend(p.gate.Paused(), now)
 		p.replacePinned(a)

@@ -28,11 +28,11 @@ func (p *Pool) account(login backend.Login) *logins.Account {
 	return p.accounts.Open(login, backend.General)
 }
 
-// Lending returns that of a login which has a client.
-func (p *Pool) Lending(login backend.Login) *logins.Lending {
+// Advice returns that of a login which has a client.
+func (p *Pool) Advice(login backend.Login) *logins.Advice {
 	p.mu.Lock()
 	defer p.unlock()
-	return p.account(login).Lending()
+	return p.account(login).Advice()
 }
 
 // SetJudge must be called before clients join.
@@ -209,7 +209,7 @@ func (p *Pool) recheck(a *logins.Account) {
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, recheckWait)
 	defer cancel()
-	changes, _ := p.QueryOwn(ctx, changingSQL) // the proxy's own login may be the one that fails
+	changes, _ := p.queryStamp(ctx, changingSQL) // the proxy's own login may be the one that fails
 	found.Changing = len(changes) > 0
 	found.Stamp, _ = p.stamps.Read(ctx, login.Database, login.User)
 	found.Admitted, found.Known = p.stillAdmits(ctx, a, login.Secret, found.Stamp)

@@ -1,7 +1,5 @@
 package ledger
 
-import "time"
-
 // budget counts leases, by Ledger.tally, and decides whether a queue may have another. Idle backends do not count: any can be replaced.
 //
 // A lease may last as long as a lock does, and cannot be taken back. So some places are always kept from those that
@@ -196,13 +194,3 @@ func (b *budget) admits(c Class, n need) bool {
 	}
 	return within && b.room(n) > max(promised, min(owed, 1)*one(b.leased[c] > 0))
 }
-
-// mayEvict reports whether a class may replace one more backend. A login costs
-// the server as much as hundreds of rows. With more logins than backends, strict
-// order would spend every lease on logging in, while open backends stood idle.
-// But those who have one must not take the server's time from a request that has waited for long.
-func (b *budget) mayEvict(c Class, waited time.Duration) bool {
-	return b.evicting[c] < max(2, b.size/12) || waited >= hurryAfter
-}
-
-const hurryAfter = 3 * time.Second

@@ -58,6 +58,7 @@ func (l *Ledger) open(r *Request, m move) {
 	s := &Slot{group: g, kind: q.kind, startup: q.startup, queue: q, cold: true, dialled: l.now}
 	s.dial = dial{request: r, victim: victim, number: g.dials, first: len(g.slots) == 0}
 	if victim != nil {
+		l.noteEviction(g, victim)
 		l.move(victim, absent)
 	}
 	l.move(s, Dialing)
@@ -78,7 +79,7 @@ func (q *queue) outdated() error {
 
 func (l *Ledger) opened(s *Slot, conn *backend.Conn, at time.Time) {
 	g := s.group
-	s.conn, s.opened, g.unanswered = conn, at, backoff{}
+	s.conn, s.opened, s.warmed, g.unanswered = conn, at, at, backoff{}
 	if conn.Generation > l.generation {
 		l.generation, l.strain = conn.Generation, strain{}
 		for _, other := range l.groups {

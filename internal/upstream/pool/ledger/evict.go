@@ -29,7 +29,7 @@ func (l *Ledger) planScarce(r *Request, caps caps, free bool, now time.Time) mov
 		return caps.frees(s) && (r.mayConvert(s) || l.mayLose(r, s)) && (!few || waited > stuckAfter || !s.witnesses()) && !q.leaves(s)
 	}
 	noOther := waited > stuckAfter && !slices.ContainsFunc(l.slots, func(s *Slot) bool { return s.state == Idle && fits(s) && !l.keepsForFlushes(s, q, now) })
-	hasHadTurn := l.hasHadTurn(now)
+	hasHadTurn := l.hasHadTurn(r, now)
 	mayTake := func(s *Slot) bool {
 		return fits(s) && (noOther || !l.keepsForFlushes(s, q, now)) && (!q.kind.ServesClients() || hasHadTurn(s))
 	}

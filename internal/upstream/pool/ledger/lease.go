@@ -99,6 +99,9 @@ func (l *Ledger) release(s *Slot, clean bool) {
 	if s.kind == backend.General {
 		s.group.returned = l.now
 	}
+	if s.cold {
+		s.warmed = l.now
+	}
 	if s.cold, l.freed = false, s.group; !clean || !s.Returns() {
 		l.discard(s)
 		return

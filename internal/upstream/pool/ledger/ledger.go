@@ -42,6 +42,7 @@ type Ledger struct {
 	yielded      Scope
 	yieldedUntil time.Time
 	rebalanced   time.Time // see planMove
+	rotating     time.Time // until then; see Rotates
 	starved      span      // for which statements have waited, and none has got a backend
 	freed        *Group    // whose backend has just come back; see relieveDialer
 

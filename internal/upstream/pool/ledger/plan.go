@@ -44,8 +44,9 @@ func (r *Request) turnAway() move {
 
 // next returns the request whose turn it is among those that can move, or nil.
 func (l *Ledger) next(now time.Time) (next *Request, chosen move) {
+	waits := l.awaitsTurn(now)
 	for _, q := range l.window.queues {
-		if r := q.head(); (next == nil || r.before(next)) && l.admits(q, now) {
+		if r := q.head(); (waits == nil || !waits(r)) && (next == nil || r.before(next)) && l.admits(q, now) {
 			if m := l.plan(r, now); m.step != stay {
 				next, chosen = r, m
 			}

@@ -59,6 +59,7 @@ type Slot struct {
 	startup  settings.Startup
 	dialled  time.Time // when its login began
 	opened   time.Time // and ended
+	warmed   time.Time // when its first lease did
 	cold     bool      // its first lease has not ended
 	keeper   bool      // it had a look-up's plans when it last came back
 	spent    bool      // it serves no further lease, as when its defaults are in doubt

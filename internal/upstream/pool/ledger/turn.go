@@ -22,13 +22,15 @@ func (l *Ledger) loginsAreSlow(now time.Time) bool {
 
 // hasHadTurn returns the test of whether a backend may make way for other clients. While logins are slow, all wait for the
 // youngest, or a larger budget would cost the server more of them.
-func (l *Ledger) hasHadTurn(now time.Time) func(*Slot) bool {
+func (l *Ledger) hasHadTurn(r *Request, now time.Time) func(*Slot) bool {
 	least := l.leastTurn()
 	young := func(s *Slot) bool {
 		return s.kind.ServesClients() && (now.Sub(s.opened) < least || s.LogsIn() && now.Sub(s.dialled) < 2*least)
 	}
 	held := l.loginsAreSlow(now) && slices.ContainsFunc(l.slots, young)
-	return func(s *Slot) bool { return !s.kind.ServesClients() || !held && !young(s) }
+	return func(s *Slot) bool {
+		return (!s.kind.ServesClients() || !held && !young(s)) && (!l.repays(s, now) || r.mayConvert(s))
+	}
 }
 
 // makesDo reports whether q should take no backend from others, since its own may be slow only as logins are.

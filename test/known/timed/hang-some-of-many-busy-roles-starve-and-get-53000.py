@@ -1,10 +1,8 @@
-"""With 260 busy roles on 24 backends, some inserts wait 30 s and get 53000, while the node answers 850 requests a second and the mean wait is 0.6 s.
+"""With 260 busy roles on 24 backends, some inserts waited 30 s and got 53000, since nearly every request cost a login.
 
 Each role has one reader and one writer.
 
-Who meets it: plain use, with a role for each tenant. It depends on the machine's speed.
 Control: there are 40 roles, so all queues fit into the window.
-Shows by chance.
 """
 
 import collections

@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+// Where more logins wait than there are backends, they take turns. A turn begins with a login, which takes the server as long as a
+// hundred statements. So only a few turns begin at once, and the other backends go on serving those who have them.
+// See journal/many-roles.md.
+
+const (
+	// A backend that is in use is not taken before it has repaid its login. One that has been idle for so long is not in use.
+	repaidAfter, inUseFor = 500 * time.Millisecond, 50 * time.Millisecond
+
+	// rotatesFor outlasts a moment in which nobody waits.
+	rotatesFor = 5 * time.Second
+
+	// For each such time that a request has waited, as many turns more may begin at once.
+	hurryAfter = 3 * time.Second
+)
+
+// Rotates reports whether logins take turns.
+func (l *Ledger) Rotates() bool { return l.rotating.After(l.now) }
+
+// noteEviction takes a login that takes over a backend. Most need two.
+func (l *Ledger) noteEviction(g *Group, victim *Slot) {
+	if victim.group != g && 2*l.budget.logins > l.budget.forClients() && l.now.Sub(victim.since) < rotatesFor {
+		l.rotating = l.now.Add(rotatesFor)
+	}
+}
+
+// mayEvict reports whether a class may replace one more backend. Those who have one must not take all of the server's time from
+// a request that has waited for long. But if all such logged in at once, no backend would ever be warm.
+func (b *budget) mayEvict(c Class, waited time.Duration) bool {
+	few := max(2, b.size/12)
+	return b.evicting[c] < min(few*(1+int(waited/hurryAfter)), max(2*few, b.size/2))
+}
+
+// repays reports whether an idle backend is still owed its turn. One that keeps the plans of look-ups serves all logins.
+func (l *Ledger) repays(s *Slot, now time.Time) bool {
+	idle := now.Sub(s.since)
+	reads := s.kind == backend.Internal && s.keeper && idle < coldAfter
+	return l.Rotates() && (reads || s.kind.ServesClients() && idle < inUseFor && now.Sub(s.warmed) < repaidAfter)
+}
+
+// awaitsTurn returns a quick test of whether a request can only wait. Hundreds do, and planning for each would cost every lease a millisecond.
+func (l *Ledger) awaitsTurn(now time.Time) func(*Request) bool {
+	if !l.Rotates() || len(l.slots) < l.budget.places() || l.full.refusal != nil {
+		return nil
+	}
+	anyVictim := slices.ContainsFunc(l.slots, func(s *Slot) bool { return s.state == Idle && s.kind != backend.Own && !l.repays(s, now) })
+	return func(r *Request) bool {
+		q := r.queue
+		return len(q.group.slots) == 0 && q.kind.ServesClients() && q.group.refusal == nil && (!anyVictim || !l.budget.mayEvict(q.class, now.Sub(r.arrived)))
+	}
+}
+
+// fewClients are too few for their rows to meet in a flush.
+const fewClients = 8
+
+// Unmerged reports whether a login's inserts should pass through, since a study and a backend for flushes would cost more than its turn gains.
+func (l *Ledger) Unmerged(g *Group) bool {
+	return l.Rotates() && g.clients.Count() < fewClients && l.budget.logins > l.budget.forClients()
+}

@@ -1,0 +1,47 @@
+# More busy roles than backends
+
+## The problem
+
+A backend serves one role, so roles take turns, and a turn costs the server a login and a cold first statement. With 250 roles and 500 clients on 32 backends the node answered 27 requests a second, and PgBouncer 2,600.
+
+All figures are from `carpoolbench tenancy --small`, with the server, the node and the clients on four busy cores. Each is one run, and runs of one build differ by up to a third.
+
+The server's log of durations showed where a turn goes: 3.2 ms for the process, 3 for our look at its login, 2 for its first mark, 4 for the sweep that follows its first check, and **15 for planning the look-up of definitions**. A role's first insert also costs a study of 25 ms.
+But the collapse was the scheduler's. A request that had waited 3 s could evict without any bound, so once all had, each lease was a login. And each release planned for 200 waiting queues, which took the node 15 ms a request.
+
+## What each change gained
+
+| Change | Requests a second | Server's µs for each |
+|---|---|---|
+| Before | 27 | 114,672 |
+| Few logins at once, growing with the wait up to half of the backends. A backend in use stays for half a second. Queues that can only wait are not planned for | 2,071; 1,897 | 1,436; 1,472 |
+| One role's backend reads the definitions for all roles of its database | 2,621 | 1,099 |
+| A role with under eight clients passes its plain inserts through, so it needs no study and no second backend | 3,912 | 570 |
+| PgBouncer 1.26 | 2,617; 3,268; 2,984 | 1,162; 938; 1,013 |
+
+The p99 was 5.6 s, and PgBouncer's 8.6. An insert that may meet a conflict still merges, since only so does it keep its time of arrival.
+With 1,000 roles on those 32 backends the rate was 2,900 against 4,100, and the p99 16 s against 35: we spend more of the server on the turns of those who wait.
+
+## What failed
+
+50 roles with ten clients each need about 100 backends, one for flushes and one for the rest. They ran at 8,800 to 9,500 a second, and PgBouncer at 10,900 to 14,200, where some of its clients got no answer for the whole run.
+
+| Attempt | Rate |
+|---|---|
+| Pass through the inserts of roles with up to 32 clients | 6,400 |
+| Evict flush backends first, and pass through only while a role has none | 6,700 |
+
+A row that passes through costs several times as much as one in a flush of six, which outweighs the logins.
+
+## Questions about roles, in a line
+
+Each client's login asks the server whether its role has changed, and each turn asks twice more. They waited for each other on one backend, and a login first waited for the answer that was under way.
+Now they are sent as they come. Logins of one role still share an answer, but for a distant server up to eight questions are in flight.
+
+| A new connection for each insert, 64 clients | Before | After | PgBouncer |
+|---|---|---|---|
+| The primary 20 ms away: a second; p50 | 813; 72 ms | 1,075; 50 ms | 1,208; 44 ms |
+| On the same machine | 4,582 | 4,111 | 4,780 |
+
+The second row is within the noise, and so was the gain for many roles. Our first try took the distance from the kernel, which saw only the near side of the benchmark's relay. A balancer would do the same, so the node times the answers.
+To answer the login before the server has would save the last round trip, and admit a role that has just been barred.
