@@ -47,3 +47,9 @@ A refusal is an error that a direct client does not get, so it must be rare.
 
 `carpoolbench tenancy --small`, on four busy cores for everything. With 250 tenants and the path at login, logins in 10 s fell from 1,252 to 39.
 That made the load equal to one whose tenants `SET` their path: a flush for each tenant then held both at a tenth of the direct rate or less.
+
+## What a second reader found
+
+A model that did not write this played some 140 ways to reset or show a parameter, and got four wrong answers. A `RESET` in the middle of a pipeline was not completed, nor one in a portal that was executed later:
+the node tracks the portals of only a few kinds of statement, and our own test had sent each statement with its Sync. `sort_mem` is a second name of `work_mem`, which is no longer lent. And a function's `SET DateStyle = 'default'` was missed.
+It also showed that a client which got pinned on a lent backend could be refused for good, so a pin is now refused there instead.

@@ -157,7 +157,7 @@ func (s *session) runBarrier(sql string) error {
 // standby that is away, though it may only have read. Until then, its locks still tell.
 func (s *session) beforeCommit() error {
 	l := s.link
-	if l.work.reach.Kinds.Has(lasts) || s.inBlock() || l.work.unvetted { // otherwise vetRead follows
+	if l.work.reach.Kinds.Has(lasts) || s.inBlock() || l.work.lent.unvetted { // otherwise vetRead follows
 		if err := s.vetBeforeCommit(); err != nil {
 			return err
 		}

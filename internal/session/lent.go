@@ -9,6 +9,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/check"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
@@ -35,6 +36,11 @@ func (s *session) loanFor(n need, pins bool) pool.Loan {
 	}
 	text, v := s.summaryOf(n.first), s.resolve(n.first, n.params)
 	fits := v.Unread && s.link == nil || !s.env.Loan.Resets(&v.State) && !v.Kinds.Has(plain.TimesStatement) && s.fitsLoan(text, v, s.txn.Deferred())
+	if st := s.executedBy(n.first); st != n.first {
+		claim := plain.Parse(st.SQL, s.env.Dialect, st.Params())
+		v = s.prove(&claim, nil)
+		fits = fits && !s.env.Loan.Shows(v) && !s.env.Loan.Resets(&v.State)
+	}
 	switch {
 	case !fits:
 	case n.class != pool.Session || s.current.Syncs && !s.current.Continues && !text.Opens && !s.txn.Deferred():
@@ -88,20 +94,59 @@ func (s *session) refusesLoan(text *classify.Summary, v *plain.Verdict) bool {
 	return !fits && s.env.Lent
 }
 
+// lentWork is what a transaction on a lent backend still needs.
+type lentWork struct {
+	unvetted bool // a statement has run, and its proof is yet to be confirmed
+
+	admitted, ran []plain.Default // the resets of the last statement, before and after it has run, until they are completed
+
+	portal    string            // of the last Bind
+	executing *classify.Summary // its statement, if the Execute that is being forwarded is known to be of that
+	strays    bool              // a reset has been bound, and not executed at once
+}
+
+// noteLentBind follows the admission of a Bind.
+func (s *session) noteLentBind(portal []byte) {
+	if s.env.Lent {
+		s.link.work.lent.portal = string(portal)
+	}
+}
+
+// admitLent takes the resets of a statement that is admitted.
+func (s *session) admitLent(v *plain.Verdict) {
+	if w := &s.link.work.lent; s.env.Lent {
+		w.strays, w.admitted = w.strays || len(w.admitted) > 0, v.Defaults
+	}
+}
+
+// leadUpToLentExecute takes a portal, and the statement of a Bind that came just before it, or nil. The node does not know what most other portals hold.
+func (s *session) leadUpToLentExecute(portal []byte, bound *prepared.Statement) {
+	w := &s.link.work.lent
+	if w.executing = nil; !s.env.Lent {
+		return
+	} else if bound != nil && string(portal) == w.portal {
+		w.executing = bound.Summary
+	} else if w.strays || len(w.admitted) > 0 {
+		s.advice.NoteUnfit()
+		s.link.Fail(sqlerr.Lent())
+	}
+}
+
 // noteLentRun takes a text that is about to run, and its resets. It is nil for a FunctionCall, or an unknown portal.
 func (s *session) noteLentRun(text *classify.Summary) {
-	if w := &s.link.work; s.env.Lent {
-		resumes := text != nil && (w.reach.Runs || mayRunCode(text, w.reach.Kinds)) && !endsTransaction(text) && !text.Early // as FETCH does
+	if w, reached := &s.link.work.lent, &s.link.work.reach; s.env.Lent {
+		text, w.executing = cmp.Or(text, w.executing), nil
+		resumes := text != nil && (reached.Runs || mayRunCode(text, reached.Kinds)) && !endsTransaction(text) && !text.Early // as FETCH does
 		w.unvetted = w.unvetted || text == nil || mayRunCode(text, 0) || resumes
-		w.lentResets, w.admittedResets = w.admittedResets, nil
+		w.ran, w.admitted = w.admitted, nil
 	}
 }
 
 // restoreLent completes the resets of the statement that has just run. within says that its pipeline goes on.
 func (s *session) restoreLent(within bool) error {
 	l := s.link
-	resets := l.work.lentResets
-	if l.work.lentResets = nil; len(resets) == 0 || !within && (s.txn.Failed() || s.txn.Idle() && l.work.failed) {
+	resets := l.work.lent.ran
+	if l.work.lent.ran = nil; len(resets) == 0 || !within && (s.txn.Failed() || s.txn.Idle() && l.work.failed) {
 		return nil
 	}
 	restore := func() {
@@ -121,7 +166,7 @@ func (s *session) restoreLent(within bool) error {
 // ask runs a query in its transaction.
 func (s *session) vetLent(ask func(sql string) ([][]string, error)) (*wire.Error, error) {
 	l := s.link
-	l.work.unvetted = false
+	l.work.lent.unvetted = false
 	rows, err := ask(check.PeekSQL)
 	if err != nil || l.check.HoldsSoFar(rows, s.catalog.Database) {
 		return nil, err
@@ -148,7 +193,7 @@ func (s *session) vetLent(ask func(sql string) ([][]string, error)) (*wire.Error
 // vetLentWithin is for a request that has yet to end.
 func (s *session) vetLentWithin() error {
 	l := s.link
-	if !l.work.unvetted {
+	if !l.work.lent.unvetted {
 		return nil
 	}
 	refusal, err := s.vetLent(func(sql string) ([][]string, error) { return l.Ask(relay.Query{SQL: sql, Place: relay.Behind}) })
@@ -167,7 +212,7 @@ func (s *session) vetLentInBlock() error {
 	}
 	var refusal *wire.Error
 	err := s.restoreLent(false)
-	if err == nil && l.work.unvetted && s.txn.Open() {
+	if err == nil && l.work.lent.unvetted && s.txn.Open() {
 		refusal, err = s.vetLent(func(sql string) ([][]string, error) {
 			return l.Ask(relay.Query{Queue: func() { l.Run(sql) }})
 		})

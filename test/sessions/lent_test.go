@@ -13,10 +13,11 @@ import (
 )
 
 const lentSchema = `CREATE FUNCTION public.mine() RETURNS text LANGUAGE sql STABLE AS $$ SELECT concat_ws(' ', current_setting('TimeZone'),
-  current_setting('DateStyle'), current_setting('search_path'), current_setting('work_mem'), current_setting('app.tenant', true)) $$;
+  current_setting('DateStyle'), current_setting('search_path'), current_setting('lock_timeout'), current_setting('app.tenant', true)) $$;
 CREATE FUNCTION public.resets() RETURNS text LANGUAGE plpgsql AS 'BEGIN RESET ALL; RETURN public.mine(); END';
 CREATE FUNCTION public.later() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN public.mine(); END';
 CREATE FUNCTION public.note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.seen VALUES (public.later()); RETURN NULL; END';
+CREATE FUNCTION public.styled() RETURNS text LANGUAGE sql SET DateStyle = 'default' AS 'SELECT public.mine()';
 CREATE TABLE public.seen (settings text)`
 
 // tenants is more sets of startup parameters than the node has backends.
@@ -32,7 +33,7 @@ func newTenants(t *testing.T, pg *harness.Postgres) tenants {
 	var logins []func(harness.Target) harness.Target
 	for i := range 12 {
 		setup += fmt.Sprintf("; CREATE SCHEMA t%d; CREATE TABLE t%[1]d.notes (n int CHECK (n > 0), at timestamptz, tenant int DEFAULT %[1]d)", i)
-		options := fmt.Sprintf("-c search_path=t%d,public -c work_mem=%dMB", i, 5+i%2) + []string{"", " -c app.tenant=acme", " -c app.tenant=zenith"}[i/4]
+		options := fmt.Sprintf("-c search_path=t%d,public -c lock_timeout=%dmin", i, 5+i%2) + []string{"", " -c app.tenant=acme", " -c app.tenant=zenith"}[i/4]
 		logins = append(logins, func(db harness.Target) harness.Target {
 			return db.With("options", options).With("TimeZone", zones[i%3]).With("DateStyle", styles[i%2+i/11])
 		})
@@ -68,15 +69,23 @@ var (
 	lendable = []string{
 		"SELECT mine()", "SHOW TimeZone", "INSERT INTO notes VALUES (1, '2020-02-03 04:05') RETURNING *", "INSERT INTO notes VALUES (0, '01/02/03')",
 		"SELECT count(*), max(at), max(tenant) FROM notes", "SET TIME ZONE 'Europe/Oslo'", "SET LOCAL search_path = t0, public", "SET app.tenant = 'other'",
-		"SET DateStyle = 'YMD'", "SELECT set_config('work_mem', '9MB', false)", "RESET TimeZone", "SET TIME ZONE LOCAL", "SET LOCAL work_mem TO DEFAULT",
+		"SET DateStyle = 'YMD'", "SELECT set_config('lock_timeout', '9min', false)", "RESET TimeZone", "SET TIME ZONE LOCAL", "SET LOCAL lock_timeout TO DEFAULT",
 		"RESET app.tenant", "RESET ALL", "SET search_path TO DEFAULT", "SELECT later()",
 	}
 	unlendable = []string{
-		"SELECT resets()", "SELECT set_config('search_path', NULL, false)", "SELECT set_config('TimeZone', nullif('', ''), true)",
+		"SELECT resets()", "SELECT styled()", "SELECT set_config('search_path', NULL, false)", "SELECT set_config('TimeZone', nullif('', ''), true)",
 		"SET DateStyle = 'default'", "RESET ALL; SELECT mine()", "SELECT reset_val FROM pg_settings WHERE name = 'TimeZone'",
 		"DO 'BEGIN RESET search_path; INSERT INTO notes VALUES (2); END'",
 	}
 )
+
+// pipelined returns statements that share one Sync.
+func pipelined(statements ...string) (step harness.Step) {
+	for _, sql := range statements {
+		step = append(step, harness.Parse("", sql), harness.Bind(""), harness.Execute(0))
+	}
+	return append(step, harness.Sync())
+}
 
 func TestLentBackendsAnswerAsDirectOnes(t *testing.T) {
 	t.Parallel()
@@ -93,9 +102,12 @@ func TestLentBackendsAnswerAsDirectOnes(t *testing.T) {
 			c := s.clients[random.IntN(len(s.clients))]
 			switch random.IntN(8) {
 			case 0:
-				s.both(t, c, draw(append(unlendable[1:], "DISCARD ALL"))) // the first would end the lending to blocks
+				s.both(t, c, draw(append(unlendable[2:], "DISCARD ALL"))) // the first two would end the lending to blocks
 			case 1, 2:
 				s.both(t, c, draw(lendable))
+			case 3:
+				s.both(t, c, pipelined("BEGIN", "SET LOCAL app.tenant = 'passing'", "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"),
+					pipelined("SELECT mine()", lendable[random.IntN(len(lendable))], "SELECT mine()", lendable[random.IntN(len(lendable))], "SELECT mine()"), harness.Query("COMMIT"))
 			default:
 				s.both(t, c, harness.Query("BEGIN"), harness.Query("SELECT mine()"), draw(lendable), draw(lendable), harness.Extended("SELECT mine()"), draw([]string{"COMMIT", "ROLLBACK"}))
 			}
@@ -173,7 +185,7 @@ func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
 func TestBadStartupParameterIsRefusedWhileBackendsAreLent(t *testing.T) {
 	t.Parallel()
 	s := newTenants(t, harness.Newest(t))
-	for name, value := range map[string]string{"TimeZone": "Nowhere", "options": "-c work_mem=much", "DateStyle": "odd"} {
+	for name, value := range map[string]string{"TimeZone": "Nowhere", "options": "-c lock_timeout=much", "DateStyle": "odd"} {
 		refusal := func(db harness.Target) string {
 			_, err := pgconn.Connect(t.Context(), db.With(name, value).URL())
 			e, _ := errors.AsType[*pgconn.PgError](err)

@@ -15,9 +15,9 @@ import (
 // A backend is lent to a client if it has logged in without some of that one's startup parameters, and gets them as if
 // the client had set them. The two differ only in what a reset gives, and in pg_settings. See journal/lent-backends.md.
 
-// lendable are the built-in settings that any role may make, and that act alike either way.
+// lendable are the built-in settings that any role may make, and that act alike either way. work_mem is not, since it has a second name.
 var lendable = []string{
-	"timezone", settings.DateStyle, "intervalstyle", settings.SearchPath, "extra_float_digits", "bytea_output", "work_mem", "jit",
+	"timezone", settings.DateStyle, "intervalstyle", settings.SearchPath, "extra_float_digits", "bytea_output", "jit",
 	"plan_cache_mode", statementTimeout, lockTimeout, "idle_in_transaction_session_timeout",
 }
 
@@ -93,10 +93,13 @@ func (l *Loan) has(name string) bool {
 
 func (l *Loan) covers(d plain.Default) bool { return d.Name == "" || l.has(d.Name) }
 
+// pinning would keep a client on a lent backend, where a statement that was refused could never run.
+const pinning = plain.Keeps | plain.KnowsPID | plain.Cursors
+
 // Shows reports whether statements may show that a backend is lent, other than by a reset that they spell.
 func (l *Loan) Shows(v *plain.Verdict) bool {
 	sets := slices.ContainsFunc(v.Settings, l.has) || slices.ContainsFunc(v.Locals, l.has)
-	return v.Level == plain.Owner || v.Kinds.Has(plain.ShowsOrigins|plain.RunsLate|plain.Cursors|plain.Latent|plain.Lingers) || sets && v.Kinds.Has(plain.MayReset)
+	return v.Level == plain.Owner || v.Kinds.Has(plain.ShowsOrigins|plain.RunsLate|plain.Latent|plain.Lingers|pinning) || sets && v.Kinds.Has(plain.MayReset)
 }
 
 // Resets reports whether they spell one of a lent setting.
