@@ -14,7 +14,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry/statements"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
-	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/residue"
@@ -142,24 +141,6 @@ func (s *session) objection(text *classify.Summary, v *plain.Verdict) *wire.Erro
 func (s *session) noteCompiled(v *plain.Verdict) {
 	u := s.useOf(v)
 	s.link.residue.NoteCode(&u, s.link.work.reach.Kinds.Has(plain.KeepsStyle))
-}
-
-// notePlans takes a statement that is about to run.
-func (s *session) notePlans(summary *classify.Summary, v *plain.Verdict) {
-	l, u := s.link, s.useOf(v)
-	if u.Withdraws() || summary.Has(classify.DeallocateAll, classify.DiscardAll) {
-		l.withdraw()
-	}
-	if l.residue.NotePlans(&u) {
-		s.planner = l.Conn.PID
-	}
-}
-
-// dropOthersPlans comes ahead of a lease's first message. Any later, it would take the snapshot of the client's transaction, or end that.
-func (s *session) dropOthersPlans() {
-	if l, u := s.link, s.useOf(nothingRuns); l.residue.DropPlans(&u) {
-		l.leftovers = append(l.leftovers, lease.ForgetPlans)
-	}
 }
 
 // distrustPlans follows a client's DISCARD, after which no backend's older plans may serve it.

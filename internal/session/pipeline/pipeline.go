@@ -42,6 +42,9 @@ func (q *Queue[M]) Push(m M) { q.messages = append(q.messages, m) }
 // Pop takes back the last message, which must not have been sent.
 func (q *Queue[M]) Pop() { q.messages = q.messages[:len(q.messages)-1] }
 
+// DropPending takes back all that are unanswered, which the server must have forgotten.
+func (q *Queue[M]) DropPending() { q.messages = q.messages[:q.head] }
+
 // Pending returns the unanswered messages, oldest first.
 func (q *Queue[M]) Pending() []M { return q.messages[q.head:] }
 

@@ -60,6 +60,7 @@ type Line struct {
 
 	names    []byte // backs the ops' names
 	watchdog watchdog
+	trial    trial
 }
 
 // Client is the side of whoever has the backend.
@@ -98,12 +99,18 @@ func (l *Line) ExchangeBut(few int) error {
 		}
 	}
 	if len(l.Send) > 0 {
+		l.keepTrial()
 		l.Write(l.Send)
 		if l.Send = l.Send[:0]; l.Broken != nil {
 			return ErrLost
 		}
 	}
 	for len(l.Ops.Pending()) > few {
+		if err := l.awaitTrial(); err != nil {
+			return err
+		} else if len(l.Ops.Pending()) <= few {
+			break
+		}
 		if err := l.Replies.Await(); err != nil {
 			return err
 		}

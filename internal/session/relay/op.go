@@ -18,6 +18,7 @@ type Op struct {
 	Learns    bool // a Describe that fills in its statement's description
 	Trails    bool // it stands just ahead of the client's Sync
 	Splits    bool // it is one statement outside a block, where a procedure and some DDL commit by themselves
+	Guards    bool // it is part of the guard of a Trial
 	Refreshes bool // its row has the settings by which texts are parsed
 
 	Shift int32 // the characters that the client had ahead of the text, which an error's position must count

@@ -74,6 +74,7 @@ func (l *Line) Relay(typ byte, head, middle []byte, tail ...byte) {
 	if len(middle) <= MaxAhead {
 		l.Send = append(l.Send, middle...)
 	} else {
+		l.trial.state = noTrial
 		l.Write(l.Send)
 		l.Write(middle)
 		l.Send = l.Send[:0]

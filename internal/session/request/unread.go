@@ -52,3 +52,30 @@ func secondString(body []byte) []byte {
 	second, _, _ := bytes.Cut(rest, []byte{0})
 	return second
 }
+
+// RunsAndEnds reports whether all that follows the Bind of a portal has arrived, and only describes, executes and closes that before its Sync.
+// limited says that the Execute has a row limit.
+func (u Unread) RunsAndEnds(portal []byte) (ends, limited bool) {
+	const most = 512 // bytes
+	e := Measure(u, 0, false)
+	if e.End == 0 || e.End > most || e.Partial || e.Continues || u.Starts(wire.MsgParse) || u.Starts(wire.MsgBind) {
+		return false, false
+	}
+	var execute wire.Execute
+	executes := false
+	for typ, body, rest, whole := wire.Cut(u[:e.End]); whole; typ, body, rest, whole = wire.Cut(rest) {
+		switch typ {
+		case wire.MsgExecute:
+			executes = execute.Decode(body) == nil && bytes.Equal(execute.Portal, portal)
+		case wire.MsgSync:
+			return executes, execute.MaxRows > 0
+		case wire.MsgDescribe, wire.MsgClose:
+			if len(body) == 0 || body[0] != wire.KindPortal {
+				return false, false
+			}
+		default:
+			return false, false
+		}
+	}
+	return false, false
+}

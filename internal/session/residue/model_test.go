@@ -106,7 +106,7 @@ func (w *world) lease(tx *transaction, first string, begun bool) {
 			w.Fatalf("a new backend does not fit: %s", why)
 		}
 	}
-	if w.backend.DropPlans(&r.Use) {
+	if w.backend.DropPlans(&r.Use, func() bool { return false }) {
 		w.process.plannedBy = 0
 	}
 }
@@ -169,7 +169,9 @@ func (w *world) transact(c *client, names []string) {
 			w.backend.Withdraw()
 		}
 		w.backend.NoteCode(&u, tx.styled)
-		w.backend.NotePlans(&u)
+		if u.NoteCalls(); u.May.Has(plain.RunsCode) {
+			w.backend.NotePlans(&u, true, "")
+		}
 		w.run(tx, name)
 		kinds, tx.styled = kinds|u.May, tx.styled || u.May.Has(plain.KeepsStyle)
 	}

@@ -10,33 +10,57 @@ import (
 )
 
 // A backend keeps the plans of its functions from one lease to the next. A plan holds what its maker's settings and role
-// made of a text, and the tables that its names stood for then. The server does not plan anew when
-// a namesake comes to hide one, which it may do in the middle of a call. So a plan serves only the client that has made it.
+// made of a text, and the tables that its names stood for then. The server does not plan anew when a namesake comes to hide one,
+// which it may do in the middle of a call. So a plan serves another client than its maker only ahead of a look: see package share.
 
 // plans is what is known of those of a backend's functions.
 type plans struct {
 	profile Profile
 	since   plain.Moment // when the first was made; zero if there is none
-	maker   uint32       // the client that has made them
+	used    plain.Moment // when code last ran
+	makers  users
+	offered bool   // a look covers all that they hold
+	role    string // the local one under which they were all made, if they are offered
 }
 
-// planLife bounds how long a plan misses a table that is made elsewhere, earlier in its search path.
-const planLife = plain.Moment(time.Minute)
+const (
+	// planLife bounds how long a plan misses a table that is made elsewhere, earlier in its search path.
+	planLife = plain.Moment(time.Minute)
+	// offerLife is how long unused plans are offered. Meanwhile they cost other clients' statements a look.
+	offerLife = plain.Moment(250 * time.Millisecond)
+)
 
 // DropPlans reports whether the backend must drop its plans ahead of a lease's first message, and takes that as done.
-func (b *Backend) DropPlans(u *Use) bool {
-	p, oldest := b.plans, max(u.Client.LoggedIn, u.Client.Discarded, u.LastDDL, u.Now-planLife)
-	if p.since == 0 || p.maker == u.Client.ID && p.profile == u.Profile && p.since >= oldest {
+// borrows reports whether that lease can deal with other clients' plans.
+func (b *Backend) DropPlans(u *Use, borrows func() bool) bool {
+	p := &b.plans
+	if p.since == 0 {
 		return false
 	}
+	if p.profile == u.Profile && p.since >= u.LastDDL {
+		if !p.makers.others(u.Client) && p.since >= max(u.Client.LoggedIn, u.Client.Discarded, u.Now-planLife) {
+			return false
+		} else if p.offered && u.Now-p.used < offerLife && borrows() {
+			p.makers = several
+			return false
+		}
+	}
+	b.ForgetPlans()
+	return true
+}
+
+// ForgetPlans follows their dropping.
+func (b *Backend) ForgetPlans() {
 	b.plans = plans{}
 	for _, k := range b.copies {
 		if k.Starred {
 			k.Serial = 0
 		}
 	}
-	return true
 }
+
+// DoubtPlans follows a dropping that has failed. Whoever meets the plans must drop them.
+func (b *Backend) DoubtPlans() { b.plans = plans{since: -planLife, makers: several} }
 
 // ExpirePlans has the next lease drop the plans, whoever its client is.
 func (b *Backend) ExpirePlans() {
@@ -45,22 +69,41 @@ func (b *Backend) ExpirePlans() {
 	}
 }
 
-// NotePlans takes a statement that is about to run, and reports whether it may make the backend's first plans.
-func (b *Backend) NotePlans(u *Use) (first bool) {
-	if !u.May.Has(plain.RunsCode) {
-		return false
+// WithholdPlans keeps them from other clients.
+func (b *Backend) WithholdPlans() { b.plans.offered = false }
+
+// HasOthersPlans reports whether any may be another client's than that of the lease.
+func (b *Backend) HasOthersPlans() bool { return b.plans.makers == several }
+
+// OfferedSince returns when the oldest was made, or zero unless they are offered to a local role, or to none.
+func (b *Backend) OfferedSince(role string) plain.Moment {
+	if !b.plans.offered || b.plans.role != role {
+		return 0
 	}
-	u.Client.noteCalls(u.Statement, u.Now)
-	if first = b.plans.since == 0; first {
-		b.plans = plans{profile: u.Profile, since: u.Now, maker: u.Client.ID}
+	return b.plans.since
+}
+
+// NoteCalls takes a statement that is about to run.
+func (u *Use) NoteCalls() {
+	if u.May.Has(plain.RunsCode) {
+		u.Client.noteCalls(u.Statement, u.Now)
 	}
+}
+
+// NotePlans takes one that may make plans, under a local role or none. It reports whether they are the backend's first.
+func (b *Backend) NotePlans(u *Use, offered bool, role string) (first bool) {
+	p := &b.plans
+	if first = p.since == 0; first {
+		*p = plans{profile: u.Profile, since: u.Now, makers: users(u.Client.ID), offered: true, role: role}
+	}
+	p.used, p.offered = u.Now, p.offered && offered && role == p.role
 	return first
 }
 
 // Withdraws reports whether a statement makes the backend's statements and plans wrong for its client, or its client's for others.
 func (u *Use) Withdraws() bool {
 	const kinds = plain.AnySetting | plain.Temporary | plain.Definitions | plain.Statements | plain.ReadsStatements | plain.Plans | plain.Compiles
-	return u.May.Has(kinds) || slices.ContainsFunc(u.Statement.Settings, ShapesPlans) || SwitchesRole(&u.Statement.State)
+	return u.May.Has(kinds) || slices.ContainsFunc(u.Statement.Settings, ShapesPlans)
 }
 
 // ShapesPlans reports whether a plan may hold a setting's value. Only a function that claims to be IMMUTABLE could put in any other.

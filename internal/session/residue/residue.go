@@ -31,6 +31,7 @@ type Client struct {
 	ID        uint32
 	LoggedIn  plain.Moment
 	Discarded plain.Moment // its last DISCARD of plans
+	Unguarded plain.Moment // until then no look could confirm a plan for it
 
 	functions map[plain.FunctionName]bool // that it may have run since
 	latestNew plain.Moment                // when it first ran the last of those

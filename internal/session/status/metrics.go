@@ -1,6 +1,7 @@
 package status
 
 import (
+	"github.com/pgcarpool/pgcarpool/internal/session/share"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -16,6 +17,7 @@ type Metrics struct {
 	Spoiled     *prometheus.CounterVec
 	owners      *prometheus.CounterVec
 	Replays     prometheus.Observer
+	Sharing     share.Counters
 	OwnBackends struct{ Given, Refused prometheus.Counter }
 	Probes      struct{ Catalog, Sequences, Settings, Channels, Holds, Sweeps prometheus.Counter }
 	Ended       struct{ Uncertain, BackendLost, Stalled, StateLost prometheus.Counter }
@@ -60,6 +62,12 @@ func NewMetrics(reg prometheus.Registerer, logins int) *Metrics {
 	m.Probes.Catalog, m.Probes.Sequences, m.Probes.Settings = probes("catalog"), probes("sequences"), probes("settings")
 	m.Probes.Channels, m.Probes.Holds = probes("channels"), probes("holds")
 	m.Probes.Sweeps = probes("tripped")
+
+	shared := f.NewCounterVec(prometheus.CounterOpts{
+		Name: "pgcarpool_session_shared_plans_total",
+		Help: "Statements that met other clients' plans, by what came of that.",
+	}, []string{"outcome"}).WithLabelValues
+	m.Sharing = share.Counters{Bare: shared("bare"), Guarded: shared("guarded"), Undone: shared("undone"), Dropped: shared("dropped")}
 
 	own := f.NewCounterVec(prometheus.CounterOpts{
 		Name: "pgcarpool_own_backend_logins_total",

@@ -8,6 +8,7 @@ package txn
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
@@ -29,12 +30,13 @@ type State struct {
 
 // block is what the node has answered of a transaction block.
 type block struct {
-	begin      string
-	savepoints []string // quoted names, oldest first
-	origin     Origin
-	portal     bool // the last of these commands has left the unnamed portal
-	rewound    bool // the client has rolled back to one of the savepoints
-	missed     bool // it is stranded, and later transactions could rely on what it has not done
+	begin         string
+	savepoints    []string // quoted names, oldest first
+	origin        Origin
+	keepsSnapshot bool
+	portal        bool // the last of these commands has left the unnamed portal
+	rewound       bool // the client has rolled back to one of the savepoints
+	missed        bool // it is stranded, and later transactions could rely on what it has not done
 }
 
 // Origin is how a deferred block was opened.
@@ -100,7 +102,8 @@ func (s *State) EndRequest() {
 // Defer takes a BEGIN that the node has answered, or one that stands for a chain.
 func (s *State) Defer(sql string, origin Origin) {
 	s.phase.fire(begin)
-	s.block = block{begin: sql, origin: origin}
+	modes := strings.ToUpper(sql)
+	s.block = block{begin: sql, origin: origin, keepsSnapshot: strings.Contains(modes, "REPEATABLE") || strings.Contains(modes, "SERIALIZABLE")}
 }
 
 // Fresh reports whether the block is empty and came with the end of the last, so that its client counts as between transactions.
@@ -127,6 +130,9 @@ func (s *State) Resume() {
 
 // Begin returns the statement that opens the node's block on a backend.
 func (s *State) Begin() string { return cmp.Or(s.block.begin, "BEGIN") }
+
+// KeepsSnapshot reports whether that is known to ask for more than READ COMMITTED.
+func (s *State) KeepsSnapshot() bool { return s.block.keepsSnapshot }
 
 // AfterBegin returns the statements that must follow it.
 func (s *State) AfterBegin() (statements []string) {

@@ -152,14 +152,13 @@ func (c *Carrier) giveForBind(b *wire.Bind, name []byte, st *prepared.Statement)
 	if !c.mayKeep(b, st) {
 		return name, c.Give(name, st)
 	}
-	k := c.Residue.Copies()[string(st.SQL)]
-	if k != nil && k.Serial != 0 && (k.Serial == st.Kept || !st.Summary.Plannable) { // a BEGIN or the like names nothing, and serves all
+	if k := c.Sharer.Find(st); k != nil {
 		return k.Name, nil
 	}
 	if err := l.MakeRoom(len(st.SQL)); err != nil {
 		return nil, err
 	}
-	k = c.placeCopy(st)
+	k := c.placeCopy(st)
 	if len(st.Desc.Fields) == 0 {
 		return k.Name, nil
 	}
@@ -168,15 +167,13 @@ func (c *Carrier) giveForBind(b *wire.Bind, name []byte, st *prepared.Statement)
 	if err := l.CatchUp(); err != nil || prepared.SameResult(st.Desc.Fields, l.Answer.Fields) {
 		return k.Name, err
 	}
-	k.Serial = 0
+	c.Sharer.Discard(k)
 	return name, c.Give(name, st)
 }
 
 func (c *Carrier) placeCopy(st *prepared.Statement) *residue.Copy {
 	l := c.Line
-	k := c.Residue.PlaceCopy(string(st.SQL), c.client.Config.BackendStatements, relay.OwnName)
-	st.Kept = c.Serials.Add(1)
-	k.Serial, k.Starred = st.Kept, sqltext.ReadStarQuery(st.SQL, c.dialect()) != nil
+	k := c.Sharer.Place(st, c.client.Config.BackendStatements, sqltext.ReadStarQuery(st.SQL, c.dialect()) != nil)
 	l.Drop(k.Name)
 	l.Send, l.ParsedOwn = wire.AppendParse(l.Send, k.Name, st.SQL, st.Desc.Params), true
 	l.Push(relay.Op{Kind: wire.MsgParse, Hidden: true, Copies: st, Shift: int32(st.Offset), Undone: func() { k.Serial = 0 }})

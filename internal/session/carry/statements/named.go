@@ -195,7 +195,7 @@ func (c *Carrier) parsesAhead(text Text, name []byte, st *prepared.Statement) (o
 
 // Uses reports whether a text needs something given for it, which takes the snapshot and cannot be done in a failed block.
 func (c *Carrier) Uses(text *prepared.Statement, v *plain.Verdict) bool {
-	return text.Summary.Has(classify.Execute) || c.Rewrites(text) || c.SeesAll(v)
+	return text.Summary.Has(classify.Execute) || c.Rewrites(text) || c.SeesAll(v) || c.Sharer.MeetsOthersPlans(v)
 }
 
 // RunLead is for a text that may be its transaction's first. What is given for it would take the snapshot ahead of a Query's

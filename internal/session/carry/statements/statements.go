@@ -9,8 +9,6 @@
 package statements
 
 import (
-	"sync/atomic"
-
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -25,6 +23,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/residue"
+	"github.com/pgcarpool/pgcarpool/internal/session/share"
 )
 
 // Catalog is what the node knows of the definitions in a client's database.
@@ -90,8 +89,8 @@ type Carrier struct {
 	Sequences *sequences.Carrier
 	Work      *Work
 	Request   *Request
-	Withdraw  func()         // closes the statements that are not the client's
-	Serials   *atomic.Uint64 // of the copies that all backends keep
+	Withdraw  func() // closes the statements that are not the client's
+	Sharer    *share.Sharer
 
 	client *Client
 	holder carry.Leaseholder

@@ -18,6 +18,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/residue"
+	"github.com/pgcarpool/pgcarpool/internal/session/share"
 	"github.com/pgcarpool/pgcarpool/internal/testkit/fakeline"
 )
 
@@ -62,9 +63,10 @@ func (r *rig) move() {
 	}
 	set := new(reach.Set)
 	r.Server = fakeline.New(&set.State)
+	backend := new(residue.New(new(residue.Code)))
 	r.carrier = &Carrier{
-		Line: &r.Line, Reach: set, Flight: new(flight.Request), Residue: new(residue.Statements), Work: new(Work), Request: new(Request),
-		Sequences: &sequences.Carrier{Values: new(sequences.Values)}, Withdraw: func() {}, Serials: &r.serials,
+		Line: &r.Line, Reach: set, Flight: new(flight.Request), Residue: &backend.Statements, Work: new(Work), Request: new(Request),
+		Sequences: &sequences.Carrier{Values: new(sequences.Values)}, Withdraw: func() {}, Sharer: &share.Sharer{Residue: backend, Serials: &r.serials},
 	}
 	r.carrier.Attach(&r.client, r)
 	r.Undoes = r.carrier.Undo
