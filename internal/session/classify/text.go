@@ -103,3 +103,8 @@ func ListsOnlyNames(sql []byte, d sqltext.Dialect) bool {
 	}
 	return named
 }
+
+var setsLocally = regexp.MustCompile(`^(?i)\s*set\s+local\s+(role|search_path|\w+_timeout)[\s=][\w\s=,"'$-]{1,256};?\s*$`)
+
+// SetsLocally reports whether a text is sure to be a SET LOCAL that reads no other setting, and changes how no text is read.
+func SetsLocally(sql []byte) bool { return setsLocally.Match(sql) }

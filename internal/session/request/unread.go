@@ -2,6 +2,7 @@ package request
 
 import (
 	"bytes"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
@@ -75,6 +76,21 @@ func (u Unread) RunsAndEnds(portal []byte) (ends, limited bool) {
 			}
 		default:
 			return false, false
+		}
+	}
+	return false, false
+}
+
+// EndsAfter takes the type of a Parse or a Bind that has just been read. It reports whether the rest of that request has arrived and
+// is about the same statement, which it either runs whole or does not bind.
+func (u Unread) EndsAfter(first byte) (ends, executes bool) {
+	var types []byte
+	for typ, _, rest, whole := wire.Cut(u); whole && len(types) < 8; typ, _, rest, whole = wire.Cut(rest) {
+		if typ == wire.MsgSync {
+			all := string(first) + string(types)
+			return all == "P" || all == "PBE" || all == "BE", strings.HasSuffix(all, "E")
+		} else if typ != wire.MsgDescribe {
+			types = append(types, typ)
 		}
 	}
 	return false, false

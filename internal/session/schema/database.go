@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 )
@@ -15,12 +16,13 @@ type Database struct {
 	plain.Prover
 	Customs carry.Customs
 
-	reading   chan struct{} // full while a session reads definitions
-	turns     atomic.Uint64 // at that, so far
-	changed   atomic.Int64  // the plain.Moment of the last DDL through this node
-	read      atomic.Int64  // and of the last look-up
-	surprised atomic.Int64  // and of the last NoteSurprise
-	timedKeys timedKeys
+	reading    chan struct{} // full while a session reads definitions
+	usualNames atomic.Pointer[settings.Set]
+	turns      atomic.Uint64 // at that, so far
+	changed    atomic.Int64  // the plain.Moment of the last DDL through this node
+	read       atomic.Int64  // and of the last look-up
+	surprised  atomic.Int64  // and of the last NoteSurprise
+	timedKeys  timedKeys
 
 	mu                    sync.Mutex
 	quietFrom, quietUntil plain.Moment // a span in which no relation has changed

@@ -31,6 +31,7 @@ type State struct {
 // block is what the node has answered of a transaction block.
 type block struct {
 	begin         string
+	locals        []string // SET LOCAL commands that a backend has run, ahead of any savepoint
 	savepoints    []string // quoted names, oldest first
 	origin        Origin
 	keepsSnapshot bool
@@ -139,11 +140,23 @@ func (s *State) AfterBegin() (statements []string) {
 	if s.block.origin == Chained {
 		statements = append(statements, "COMMIT AND CHAIN")
 	}
+	statements = append(statements, s.block.locals...)
 	for _, name := range s.block.savepoints {
 		statements = append(statements, "SAVEPOINT "+name)
 	}
 	return statements
 }
+
+// MayKeepLocal reports whether the node could repeat a SET LOCAL that comes next in its block.
+func (s *State) MayKeepLocal() bool {
+	return s.Open() && s.block.origin == Begun && len(s.block.savepoints) == 0 && len(s.block.locals) < maxSavepoints
+}
+
+// KeepLocal adds one to the statements that follow the BEGIN.
+func (s *State) KeepLocal(sql string) { s.block.locals = append(s.block.locals, sql) }
+
+// Locals returns those that it has added.
+func (s *State) Locals() []string { return s.block.locals }
 
 // Send notes that those statements have been queued.
 func (s *State) Send() { s.phase.fire(send) }
@@ -210,7 +223,7 @@ func (s *State) RollbackTo(name string) bool {
 		return false
 	}
 	s.phase.fire(rewind)
-	s.block = block{begin: s.block.begin, origin: s.block.origin, savepoints: s.block.savepoints[:at+1], rewound: true}
+	s.block = block{begin: s.block.begin, origin: s.block.origin, keepsSnapshot: s.block.keepsSnapshot, locals: s.block.locals, savepoints: s.block.savepoints[:at+1], rewound: true}
 	return true
 }
 

@@ -1,0 +1,81 @@
+package session
+
+import (
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+)
+
+// A backend never forgets the name of a custom setting, so it suits only clients that have it or are about to make it. A gateway's
+// new client shows that only behind a preamble: it first prepares a statement, or takes a local role. Those read no setting, so they
+// may run on a backend with the names that such clients usually make. If the next request does not make them, the transaction moves.
+
+// lendsNames returns the usual names that the client lacks, if a request is a preamble.
+func (s *session) lendsNames(n need) (names []string) {
+	if s.hasItsNames || !n.preamble && (n.first != nil || !s.txn.Begun()) {
+		return nil
+	}
+	for name := range s.catalog.UsualNames().All() {
+		if !s.env.Knows(name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// isPreamble takes the first message of a request, whose statement is n.first.
+func (s *session) isPreamble(typ byte, n *need) bool {
+	if s.hasItsNames || n.first == nil || s.catalog.UsualNames() == (settings.Set{}) {
+		return false
+	}
+	lone, executes := true, true
+	if typ != wire.MsgQuery {
+		lone, executes = s.in.Ahead().EndsAfter(typ)
+	}
+	if !executes {
+		return lone && typ == wire.MsgParse && s.queueOfParse(n.first) == pool.PrepareAtOnce
+	}
+	return lone && !n.overtaken && s.txn.MayKeepLocal() && s.summaryOf(n.first).Count == 1 && classify.SetsLocally(n.first.SQL)
+}
+
+// keepPreamble takes one that is about to run on a backend with such names.
+func (s *session) keepPreamble(n need) {
+	if n.first != nil && n.runs {
+		s.txn.KeepLocal(string(n.first.SQL))
+	}
+}
+
+// settleNames takes the first message of a later request there. It gives up the backend unless that may stay.
+func (s *session) settleNames(typ byte, body []byte) {
+	l, n := s.link, s.needOf(typ, body)
+	switch {
+	case n.preamble && !s.txn.Failed():
+		s.keepPreamble(n)
+		return
+	case typ == wire.MsgQuery && n.first != nil && endsTransaction(s.summaryOf(n.first)) && !n.first.Summary.Opens:
+		return
+	}
+	want, presumed := s.presume(n, s.proveFirst(n))
+	if s.hasItsNames = true; l.Conn.Suits(want) && !s.txn.Failed() {
+		l.work.lentNames, l.work.presumed = nil, presumed
+		return
+	}
+	if s.abandon(); s.txn.Failed() {
+		s.txn.Strand()
+	} else {
+		s.txn.Retract()
+	}
+}
+
+// accountForLocals follows the queuing of a block that has moved.
+func (s *session) accountForLocals() {
+	for _, sql := range s.txn.Locals() {
+		st := &prepared.Statement{SQL: []byte(sql), IsQuery: true}
+		v := s.resolve(st, nil)
+		s.account(st.Summary, v)
+		s.notePlans(st.Summary, v)
+		s.noteAdjusts(st.Summary, v)
+	}
+}
