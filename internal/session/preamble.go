@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
@@ -11,6 +13,14 @@ import (
 // A backend never forgets the name of a custom setting, so it suits only clients that have it or are about to make it. A gateway's
 // new client shows that only behind a preamble: it first prepares a statement, or takes a local role. Those read no setting, so they
 // may run on a backend with the names that such clients usually make. If the next request does not make them, the transaction moves.
+
+// noteUsualNames follows a transaction, before its settings are read back.
+func (s *session) noteUsualNames() {
+	if s.madeNames() {
+		s.catalog.NoteUsualNames(slices.DeleteFunc(slices.Clone(s.link.work.reach.Locals), func(name string) bool { return !settings.IsCustom(name) }))
+		s.hasItsNames = true
+	}
+}
 
 // lendsNames returns the usual names that the client lacks, if a request is a preamble.
 func (s *session) lendsNames(n need) (names []string) {

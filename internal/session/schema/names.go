@@ -5,7 +5,7 @@ import "github.com/pgcarpool/pgcarpool/internal/pg/settings"
 // maxUsualNames bounds those that a Database remembers. Past it, they are forgotten.
 const maxUsualNames = 64
 
-// NoteUsualNames takes the custom settings that a client's transaction has begun by making.
+// NoteUsualNames takes the custom settings that a client's transaction has made locally.
 func (d *Database) NoteUsualNames(names []string) {
 	all, count := d.UsualNames(), 0
 	for range all.All() {

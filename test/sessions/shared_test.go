@@ -1,0 +1,136 @@
+package sessions
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
+	"github.com/pgcarpool/pgcarpool/test/harness"
+)
+
+const sharedSchema = `CREATE TABLE noted (id serial, n int CHECK (n <> 13)); INSERT INTO noted (n) VALUES (1); GRANT ALL ON noted TO app, other; GRANT ALL ON noted_id_seq TO app, other;
+CREATE SCHEMA closed AUTHORIZATION app; CREATE TABLE closed.secret AS SELECT 1 AS n; GRANT ALL ON closed.secret TO app, other;
+CREATE FUNCTION f(numeric) RETURNS text STABLE LANGUAGE plpgsql AS $$BEGIN RETURN 'old'; END$$;
+CREATE FUNCTION reads(n int) RETURNS text LANGUAGE plpgsql AS $$BEGIN PERFORM pg_sleep(n / 1000); RETURN f(1 / (n - 13)); END$$;
+CREATE FUNCTION writes(k int) RETURNS text LANGUAGE plpgsql AS $$BEGIN INSERT INTO noted (n) VALUES (k); RETURN f(k); END$$;
+CREATE FUNCTION peek() RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN (TABLE closed.secret); END$$`
+
+func (s *stage) shared(t *testing.T, outcome string) int {
+	return s.gauge(t, "pgcarpool_session_shared_plans_total", `outcome="`+outcome+`"`)
+}
+
+// Two clients take turns until one has met the other's plan under a guard. Then the next must get all that it would directly.
+func TestGuardedStatementEndsAsDirectly(t *testing.T) {
+	t.Parallel()
+	const (
+		overload = "CREATE FUNCTION f(int) RETURNS text STABLE LANGUAGE plpgsql AS $$BEGIN RETURN 'new'; END$$"
+		reads    = "SELECT reads(g) FROM generate_series($1::int - 2, $1) g"
+		writes   = "SELECT writes(g) FROM generate_series($1::int - 2, $1) g"
+		wide     = "SELECT reads(1) || repeat('x', $1) FROM generate_series(1, 3)"
+		secret   = "SELECT abs(n) FROM closed.secret WHERE n <= $1"
+		drawn    = "Q SELECT currval('noted_id_seq') = (SELECT last_value FROM noted_id_seq), (SELECT last_value - max(id) FROM noted_id_seq, noted GROUP BY 1 + last_value, last_value)"
+		inBlock  = "Q BEGIN | B s 1 | E | S | Q COMMIT"
+		asApp    = "Q BEGIN | Q SELECT set_config('role', 'app', true) | B s 1 | E | S | Q COMMIT"
+		locks    = "Q SELECT count(*) FROM pg_locks WHERE relation = 'keyless'::regclass AND database = (SELECT oid FROM pg_database WHERE datname = current_database())"
+	)
+	plays := map[string]struct{ sql, usual, change, messages, beside string }{
+		"rows ahead of an error":    {sql: reads, messages: "B s 13 | Dp | E | S | B s 1 | E | S"},
+		"a failed write runs once":  {sql: writes, messages: "B s 13 | E | S | " + drawn},
+		"an error frees all locks":  {sql: reads, messages: "Q BEGIN | Q TABLE keyless | B s 13 | E | S", beside: locks},
+		"so does a bad value":       {sql: secret, messages: "Q BEGIN | Q TABLE keyless | B s x | E | S", beside: locks},
+		"a timeout in a block":      {sql: reads, messages: "Q BEGIN | Q TABLE keyless | Q SET LOCAL statement_timeout = 500 | B s 100000 | E | S", beside: locks},
+		"the client's savepoint":    {sql: reads, messages: "Q BEGIN | Q SELECT 2 | Q SAVEPOINT a | B s 13 | E | S | Q ROLLBACK TO a | B s 1 | E | S | Q COMMIT"},
+		"a change":                  {sql: reads, change: overload, messages: "B s@p 1 | Dp p | E p | Cp p | S"},
+		"a change under a write":    {sql: writes, change: overload, messages: "B s 1 | E | S | Q SELECT count(*) FROM noted WHERE id > lastval() - 3"},
+		"a change in a block":       {sql: reads, change: overload, messages: "Q BEGIN | Q INSERT INTO keyless SELECT 1 | B s 1 | E | S | Q COMMIT | Q TABLE keyless"},
+		"and in a pipelined one":    {sql: reads, change: overload, messages: "P - SELECT 2 | B | E | P - BEGIN | B | E | B s 1 | E | S | Q COMMIT"},
+		"a change and an error":     {sql: reads, change: overload, messages: "Q BEGIN | Q TABLE keyless | B s 13 | E | S", beside: locks},
+		"a change and wide rows":    {sql: wide, change: overload, messages: "B s 500000 | E | S"},
+		"wide rows in a block":      {sql: wide, messages: "Q BEGIN | B s 500000 | E | S | B s 1 | E | S | Q COMMIT"},
+		"a row limit":               {sql: reads, change: overload, messages: "Q BEGIN | B s@p 3 | E p 1 | S | E p | S | Q COMMIT"},
+		"a write has no savepoint":  {sql: writes, messages: "Q BEGIN | B s 1 | E | S | Q SELECT xmin = pg_current_xact_id()::xid FROM noted ORDER BY id DESC LIMIT 1"},
+		"a snapshot that is kept":   {sql: reads, change: overload, messages: "Q SET default_transaction_isolation = serializable | " + inBlock},
+		"modes behind a query":      {sql: reads, messages: "P - SELECT 2 | B | E | P - COMMIT | B | E | P - BEGIN | B | E | S | Q SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT reads(1)"},
+		"a query ends a failure":    {sql: reads, change: overload, messages: "Q BEGIN | P - SELECT 1 / 0 | B | E | S | Q ROLLBACK; SELECT reads(1)"},
+		"a role that was undone":    {sql: "SELECT peek() + $1", usual: asApp, messages: "Q BEGIN | P - SELECT set_config('role', 'other', true) | B | E | S | Q SAVEPOINT a | Q SET LOCAL ROLE app | Q ROLLBACK TO a | B s 1 | E | S"},
+		"a role that was not taken": {sql: "SELECT peek() + $1", usual: asApp, messages: "Q BEGIN | P - SELECT set_config('role', 'other', true) | B | E | S | Q SELECT set_config('role', 'app', true) WHERE false | B s 1 | E | S"},
+		"a role that may not look":  {sql: reads, usual: inBlock, change: "REVOKE SELECT ON pg_cast FROM PUBLIC", messages: inBlock},
+	}
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := script{undisturbed: true}.server(t, install)
+		for name, play := range plays {
+			t.Run(name, func(t *testing.T) {
+				s := quietStage(t, pg)
+				admin := func(sql string) {
+					s.direct.As("postgres", "").Exec(t, sql)
+					s.behind.As("postgres", "").Exec(t, sql)
+				}
+				admin(sharedSchema)
+				a, b, next := s.connect(t, asIs), s.connect(t, asIs), s.connect(t, asIs)
+				both := func(p pair, messages string) {
+					step := parseMessages(t, messages)
+					s.same(t, messages, p.direct.Do(step), p.proxied.Do(step))
+				}
+				for _, p := range []pair{next, a, b} {
+					both(p, "P s "+play.sql+" | S")
+				}
+				if play.usual == "" {
+					play.usual = "B s 1 | E | S"
+				}
+				harness.Eventually(t, "guarded turns", func() bool {
+					guarded, sweeps := s.shared(t, "guarded"), s.probes(t, "tripped")
+					for _, p := range []pair{a, b} {
+						both(p, play.usual+" | Q ;") // the last is answered once the backend is free
+					}
+					return s.shared(t, "guarded") == guarded+2 && s.probes(t, "tripped") == sweeps
+				})
+				if play.change != "" {
+					admin(play.change)
+				}
+				if both(next, play.messages); play.beside != "" {
+					both(b, play.beside)
+				}
+			})
+		}
+	})
+}
+
+// Each new client of a gateway once cost a login, and each request a reset.
+func TestGatewayNeedsNoLoginAndNoReset(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := quietStage(t, script{undisturbed: true}.server(t, install))
+		s.behind.Exec(t, `CREATE TABLE owned AS SELECT g AS tenant FROM generate_series(0, 99) g; ALTER TABLE owned ENABLE ROW LEVEL SECURITY;
+			CREATE POLICY own ON owned USING (tenant = current_setting('request.tenant')::int)`)
+		const prepares, takes = "P claim SELECT set_config('role', 'other', true), set_config('request.tenant', $1, true) | Ds claim | S", "Q SET LOCAL ROLE other"
+		serve := func(c *harness.Client, tenant int, preamble string) {
+			c.Do(parseMessages(t, fmt.Sprintf("Q BEGIN | %s | B claim %d | E | S", preamble, tenant)))
+			if got := c.Do(parseMessages(t, "B read | E | S")); fmt.Sprint(got.Rows()) != fmt.Sprintf("[%d]", tenant) {
+				t.Fatalf("tenant %d got %v", tenant, got)
+			}
+			c.Do(harness.Query("COMMIT"), harness.Query(";"))
+		}
+		opened := func() int { return s.gauge(t, "pgcarpool_backend_dials_total", `outcome="opened"`) }
+		var clients []*harness.Client
+		var before int
+		for i := range 20 {
+			if i == 2 {
+				before = opened()
+			}
+			c := s.proxied.Dial(t)
+			c.Do(parseMessages(t, "P read SELECT sum(abs(tenant)) FROM owned | S"))
+			serve(c, i, []string{prepares, takes + " | " + prepares}[i%2])
+			clients = append(clients, c)
+		}
+		if logins := opened() - before; logins > 4 {
+			t.Errorf("18 new clients took %d logins", logins)
+		}
+		harness.Eventually(t, "a round with no probe, on shared plans", func() bool {
+			probes, guarded := s.gauge(t, "pgcarpool_session_probes_total"), s.shared(t, "guarded")
+			for i, c := range clients {
+				serve(c, 50+i, takes)
+			}
+			return s.gauge(t, "pgcarpool_session_probes_total") == probes && s.shared(t, "guarded") > guarded+len(clients)/2
+		})
+	})
+}
