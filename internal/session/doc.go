@@ -13,7 +13,7 @@
 //  2. A proof counts only once the check behind the transaction has passed (check.go). The last reply waits for that.
 //  3. A backend returns to the pool only with the server's confirmation of that check or of a scrub, and with no cancel on
 //     its way. What the server can list is read back first (save.go, scrub.go).
-//  4. A plan serves only the client that has made it (residue.go).
+//  4. Another client's plan counts only if it is shown to equal a new one (share.go).
 //
 // A backend's socket and the node's own queries belong to package relay, and what a client may be sent to package output.
 // Package txn has where the client is in the protocol, and keeps a block that holds no work (begin.go, chain.go, gate.go).

@@ -22,17 +22,24 @@ func (s *session) noteUsualNames() {
 	}
 }
 
-// lendsNames returns the usual names that the client lacks, if a request is a preamble.
-func (s *session) lendsNames(n need) (names []string) {
+// lendsNames returns the usual names that the client lacks, if a request is a preamble, and the wanted settings with those.
+func (s *session) lendsNames(n need, want settings.Set) (_ settings.Set, names []string) {
 	if s.hasItsNames || !n.preamble && (n.first != nil || !s.txn.Begun()) {
-		return nil
+		return want, nil
 	}
 	for name := range s.catalog.UsualNames().All() {
 		if !s.env.Knows(name) {
-			names = append(names, name)
+			want, names = want.With(name, ""), append(names, name)
 		}
 	}
-	return names
+	return want, names
+}
+
+// noteLentNames takes those, once the request has its backend.
+func (s *session) noteLentNames(names []string) {
+	if names != nil && !s.link.Conn.Suits(s.env.Settings) {
+		s.link.work.lentNames = names
+	}
 }
 
 // isPreamble takes the first message of a request, whose statement is n.first.

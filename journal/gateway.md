@@ -1,0 +1,33 @@
+# A gateway's transactions
+
+## The problem
+
+PostgREST and its like send `BEGIN`, `set_config('role', .., true)` with some claims, one statement under row security, and `COMMIT`.
+`carpoolbench apps gateway` got 0.01 to 0.03 of PgBouncer. There were three causes.
+
+| Cause | Cost |
+|---|---|
+| Any change of role closed the backend's statements, and ended in a full reset | 17 statements of ours for each request, and the check planned anew |
+| A backend never forgets a custom setting's name, so a client that lacked the names needed a backend without them | A login and a cold backend for each new client |
+| The statement was parsed and planned for each transaction | More than running it |
+
+## The role
+
+The reset dated from when clients shared functions' plans unguarded, and five passes had each [found a leak](kept-plans.md#options) in the node's idea of the role.
+Since plans were dropped at each change of client it had protected nothing, and it is gone.
+
+[Plans are shared again](shared-plans.md), so the role matters again. The node now only guesses it. Copies are kept for each guess, and the look behind the Bind
+compares `current_user` with that guess, on the server. A wrong guess fails the look, and the statement is sent again with new plans.
+So a change that was folded away, bound and never run, or rolled back needs no rule. Claims are read when a statement runs, and a function that could fold one is listed by its proof.
+
+## The names
+
+A first statement that is sure to make the names could already have such a backend. But libpq's clients first prepare that statement, in a request of its own, and others first send `SET LOCAL ROLE`.
+
+| Option | Verdict |
+|---|---|
+| Share whatever the names, and refuse a later read of a foreign one | `BEGIN`, a write, and then `current_setting(.., true)` is plain use, and would fail |
+| Answer the preamble in the node, like `BEGIN` | A Parse and a role can both fail |
+| **Run the preamble on a backend with the usual names, and move if the next request does not make them** | Chosen |
+
+A preamble reads no setting and stores nothing, so moving is a rollback, and a `BEGIN` with the same `SET LOCAL` elsewhere. A client does that once at most.
