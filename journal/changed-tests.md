@@ -522,3 +522,13 @@ Each row was read by a model that did not write the change.
 | `wrong-unproved-code-lets-a-killed-nodes-write-commit-in-a-pause` is fixed, and lets `PAUSE` fail if it names the orphan | As strict about rows, and has a second round. **Weaker in that `PAUSE` may now fail,** in the control too, where nothing should stop it. Read, not run |
 | Four Go tests, two cases and the fault campaign's primary have `track_commit_timestamp`; test standbys have a slot | Their demands are the same, but **on a server that is not the default.** With the default a crash now ends idle clients, which one new test demands. No campaign under load runs with the default. Read, not run |
 | The synchronous footing of the failover tests has a third host | Stricter |
+| `loss-functions-that-were-held-briefly-...` and `loss-unread-code-that-was-held-...` are fixed, and accept 40001 | As strict about rows: each accepted one must be stored. Neither control may be refused, and the first has a second play. Read, not run |
+| Test nodes have `max-hold=1h`, and tests of that refusal pass `1s` | Those demand the same. **All other tests no longer show that the default refuses nothing of theirs** |
+| `TestWritesWithUnknownRivalsKeepInStep` has other holds | It follows a stricter rule: a write that it let pass is now refused |
+| `wrong-first-projection-...` is fixed, and accepts 40001 | Stricter. The old play is its "later read", a refusal must store nothing, and none is allowed without a correction |
+| `leak-settings-name-reaches-others-...` and `TestRotatedPasswordWithAnotherClientsCustomSetting` accept 28000 | Stricter about the answer, since the test had taken `''` for NULL. A read that fails was not allowed before |
+| `wrong-client-outlives-a-copy-...` and `wrong-unrelated-reload-ends-a-client-...` are fixed | Each keeps its play, and has more |
+| `TestUnreadableCodeEndsTheValues`, `TestOrderOfStudies`, `TestStudiesOfALockedTableLeaveRoomForFlushes` | Stricter. The first had demanded the bug. The last no longer reaches the limit on one login's studies, which the second covers |
+| `TestConsoleForgetsOnlyThePasswordThatTheNodeWasRefused` admits the present password in an outage | The old one is still refused, which is its subject |
+| The campaign's judge excuses 57P01 in a failover after a statement that passed through | **Weaker about who may be disconnected,** for any such statement since the fault began. As strict about rows. It also has a new demand: no client stays across a crash with no evidence |
+| `TestUnlikeClientsGetWhatTheyWouldAlone` first ran a block with a late reset for each role | **Weaker:** that ended all lending to blocks before the comparison began. Undone. It now allows each role a 40001 in one round, and demands that such a block leaves no row |

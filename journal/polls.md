@@ -32,6 +32,13 @@ I had hoped to read only the busy backends. But any of these functions first cop
 | The load | 45; 46 | 46; 45 | 86; 84 | 30; 27 |
 | The census | 20; 19 | 20; 20 | 109; 96 | 45; 41 |
 
+With 100 nodes, 400 backends and 35,000 rows/s, on a quiet machine that gave the server 8 cores, three alternating runs:
+
+| | Before | After |
+|---|---|---|
+| The server's µs for each request | 122; 120; and 96 in a run that was still catching up | 110; 112; 111 |
+| p99, ms | 85; 78; 1,154 | 92; 67; 76 |
+
 ## What still grows
 
 The load and the census no longer grow with the nodes, but in an overload, when each node counts at every reading as before. The look does: a node with batches looks 1.7 times a second.
