@@ -31,7 +31,7 @@ With 1,000 roles on those 32 backends the rate was 2,900 against 4,100, and the 
 | Pass through the inserts of roles with up to 32 clients | 6,400 |
 | Evict flush backends first, and pass through only while a role has none | 6,700 |
 
-A row that passes through costs several times as much as one in a flush of six, which outweighs the logins.
+A row that passes through costs several times as much as one in a flush of six, which outweighs the logins. Like roles should [share a backend role](role-map.md).
 
 ## Questions about roles, in a line
 

@@ -27,7 +27,7 @@ func (m *Manager) Clients() []status.ClientInfo {
 
 func (s *session) info() status.ClientInfo {
 	return s.status.Fill(status.ClientInfo{
-		PID: s.pid, User: s.client.Login.User, Database: s.client.Login.Database,
+		PID: s.pid, User: s.client.Role, Database: s.client.Login.Database,
 		Addr: s.client.Raw.RemoteAddr().String(), TLS: s.client.Conn != s.client.Raw, Connected: s.connected,
 	})
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pgcarpool/pgcarpool/internal/front/rolemap"
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -33,6 +34,8 @@ import (
 
 // Database is what the gate needs of the pool.
 type Database interface {
+	rolemap.Pool
+	SetWarden(pool.Warden)
 	Own() backend.Login
 	OnOwnRefusal(func(backend.Secret))
 	ConfiguredSecret() backend.Secret
@@ -58,6 +61,7 @@ type Database interface {
 type Client struct {
 	Conn    net.Conn // TLS, or Raw
 	Raw     net.Conn
+	Role    string            // that it has logged in as. Under role-map, Login is of another
 	Login   backend.Login     // without its secret, which the pool keeps, unless for replication
 	Startup map[string]string // all but user and database
 	Minor   int               // of the protocol's version
@@ -261,7 +265,7 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		return nil, nil, settings.RefuseConnectionCheck().WithSeverity("FATAL")
 	}
 	login := backend.Login{Database: to.database, User: s.user, Defaults: found.defaults}
-	client := &Client{Conn: a.conn, Raw: raw, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.stamp.Triggered, PostgresJS: s.postgresJS, Balanced: a.balanced}
+	client := &Client{Conn: a.conn, Raw: raw, Role: s.user, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.stamp.Triggered, PostgresJS: s.postgresJS, Balanced: a.balanced}
 	client.Asyncpg = s.params["client_encoding"] == "'utf-8'"
 	client.Name, client.Upstream, client.Console = s.database, to.index, to.console
 	login.Secret = found.secret
@@ -271,16 +275,16 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 		if found.supplied { // so a change of the password does not concern this client
 			login.Secret, found.asked = backend.Secret{}, backend.Trust
 		}
-		if err := a.realm.db.Prove(ctx, login, found.asked); err != nil {
+		login.Startup, _ = settings.ReadStartup(s.params)
+		if err := a.join(ctx, client, login, found.asked); err != nil {
 			return nil, nil, err
 		}
 		client.okAt = len(a.pending)
 		a.queue(&pgproto3.AuthenticationOk{})
-		login.Startup, _ = settings.ReadStartup(s.params)
 		if least, _ := login.Startup.Settings().Get("client_min_messages"); !strings.EqualFold(least, "error") {
 			a.pending = append(a.pending, found.warnings...)
 		}
-		client.Unsent, client.leave = a.pending, a.realm.db.Join(login, &client.Told, client.Evict)
+		client.Unsent = a.pending
 		return client, nil, nil
 	} else {
 		client.revoked = func(ctx context.Context) bool {

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pgcarpool/pgcarpool/internal/front/rolemap"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -46,7 +48,7 @@ func (r Route) String() string {
 // Upstream is one place to which a gate leads.
 type Upstream struct {
 	Name      string
-	Config    Config // of which Query and Databases count
+	Config    Config // of which Query, Databases and RoleMap count
 	DB        Database
 	Candidate func(own bool) (pool.Candidate, bool) // may be nil
 	Metrics   prometheus.Registerer
@@ -61,6 +63,10 @@ type realm struct {
 	ownRefused atomic.Pointer[backend.Secret] // the last
 	live       *liveAuthority
 	console    consoleMemory
+
+	rules    []rolemap.Rule
+	warden   *rolemap.Warden // if there are any
+	unmapped sync.Map        // the reasons that have been logged
 }
 
 // destination is where a client's name for a database leads.
@@ -73,6 +79,10 @@ type destination struct {
 func (g *Gate) add(index int, u Upstream) {
 	r := &realm{index: index, db: u.DB, candidate: u.Candidate, live: newLiveAuthority(u.DB, u.Config.Query, u.Metrics, u.Log)}
 	u.DB.SetJudge(r.live.judge)
+	if r.rules = u.Config.RoleMap; len(r.rules) > 0 {
+		r.warden = rolemap.NewWarden(u.DB, u.Log)
+		u.DB.SetWarden(r.warden.Vet)
+	}
 	u.DB.OnOwnRefusal(func(refused backend.Secret) {
 		r.ownRefused.Store(&refused)
 		r.console.forget(u.DB.Own().User, refused)

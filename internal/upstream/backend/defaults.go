@@ -68,6 +68,14 @@ func (d *Defaults) Role() string {
 	return d.role
 }
 
+// Database returns the database's OID.
+func (d *Defaults) Database() string { return d.database }
+
+// SetsAlike reports whether d is known to have the settings of another role's defaults, but perhaps for a default of becoming that role.
+func (d *Defaults) SetsAlike(other *Defaults, role string) bool {
+	return d != nil && other != nil && (d.set == other.set || d.set == other.set.With(settings.Role, role))
+}
+
 // SameLogin reports whether the two are of one role in one database, and not of others that have had the same names.
 func (d *Defaults) SameLogin(other *Defaults) bool {
 	return d.role == other.role && d.SameDatabase(other)

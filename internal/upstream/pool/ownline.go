@@ -37,8 +37,8 @@ const (
 // Trip returns the least round trip to the primary, or zero.
 func (p *Pool) Trip() time.Duration { return time.Duration(p.line.trip.Load()) }
 
-// queryStamp is QueryOwn for a cheap query, after which no earlier reload is left uncounted.
-func (p *Pool) queryStamp(ctx context.Context, sql string, args ...string) ([][]string, error) {
+// QueryOften is QueryOwn for a cheap query, after which no earlier reload is left uncounted.
+func (p *Pool) QueryOften(ctx context.Context, sql string, args ...string) ([][]string, error) {
 	q := &question{sql: sql, args: args, ok: make(chan bool, 1)}
 	select {
 	case p.line.waiting <- q:

@@ -42,6 +42,7 @@ type Pool struct {
 	profiles   *logins.Profiles
 	dateStyles *logins.DateStyles
 	loginCache time.Duration
+	warden     atomic.Pointer[Warden]
 	rotates    atomic.Bool
 	stillSince atomic.Uint64             // see Tell
 	resumed    atomic.Pointer[time.Time] // when the last pause ended
@@ -94,7 +95,7 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	p.accounts = logins.NewAccounts(p.ledger, logins.Effects{Step: p.step, Later: p.later, Vet: p.vetSoon}, log)
 	p.monitor = primary.NewMonitor(upstream, monitored{p}, log)
 	p.line.waiting = make(chan *question, mostUnanswered)
-	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.queryStamp, &p.reloads, log
+	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.QueryOften, &p.reloads, log
 	p.passing.Snapshots.With = p.withSnapshotter
 	p.profiles = logins.NewProfiles(config.LoginCache, &p.reloads, p.lookUpAs)
 	p.Configuration = logins.NewConfiguration(&p.reloads, func(exchange func(context.Context, *backend.Conn) error) error { return p.WithOwn(p.ctx, exchange) }, p.withOwnElsewhere)

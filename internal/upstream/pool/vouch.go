@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,21 @@ func (p *Pool) Advice(login backend.Login) *logins.Advice {
 	p.mu.Lock()
 	defer p.unlock()
 	return p.account(login).Advice()
+}
+
+// Warden is called ahead of each lease for a login's clients, and may Expel some. Its error is that of the lease.
+type Warden func(context.Context, backend.Login) error
+
+// SetWarden must be called before clients join.
+func (p *Pool) SetWarden(w Warden) { p.warden.Store(&w) }
+
+// Expel ends some clients of a login. Until they have left, its statements get no backend.
+func (p *Pool) Expel(login backend.Login, clients []*Told) {
+	p.mu.Lock()
+	defer p.unlock()
+	if n := p.account(login).Evict(func(m *logins.Member) bool { return slices.Contains(clients, m.Told) }, time.Now()); n > 0 {
+		p.note(slog.LevelWarn, "ending clients whose role may no longer use the backend role", "database", login.Database, "backend_role", login.User, "clients", n)
+	}
 }
 
 // SetJudge must be called before clients join.
@@ -209,7 +225,7 @@ func (p *Pool) recheck(a *logins.Account) {
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, recheckWait)
 	defer cancel()
-	changes, _ := p.queryStamp(ctx, changingSQL) // the proxy's own login may be the one that fails
+	changes, _ := p.QueryOften(ctx, changingSQL) // the proxy's own login may be the one that fails
 	found.Changing = len(changes) > 0
 	found.Stamp, _ = p.stamps.Read(ctx, login.Database, login.User)
 	found.Admitted, found.Known = p.stillAdmits(ctx, a, login.Secret, found.Stamp)

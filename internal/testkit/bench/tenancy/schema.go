@@ -27,7 +27,7 @@ func (s Spec) create(ctx context.Context, url string) error {
 	run := func(ctx context.Context, sql string) error {
 		return workload.WithConn(ctx, url, func(conn *pgx.Conn) error { return conn.PgConn().Exec(ctx, sql).Close() })
 	}
-	roles := []string{"CREATE ROLE carpoolbench_app"}
+	roles := []string{"CREATE ROLE carpoolbench_app LOGIN"}
 	for _, name := range s.roleNames() {
 		roles = append(roles, "CREATE ROLE "+name+" LOGIN IN ROLE carpoolbench_app")
 	}
