@@ -31,7 +31,7 @@ type NodeLoss struct {
 	Bystanders    int           // refusals and uncertain outcomes on the other nodes
 
 	Before time.Duration   // p99 before the kill
-	After  []time.Duration // p99 of each half second from the kill on
+	After  []time.Duration // p99 of each half second from the kill on, of the other nodes' clients
 }
 
 // LoseNode runs the reference load with 1% bad rows. After some seconds it calls
@@ -84,8 +84,9 @@ func measureLoss(log *record.Log) (*NodeLoss, error) {
 		return nil, errors.New("the first node did not die in the middle of the run")
 	}
 	loss := &NodeLoss{Before: record.Summarize(log, lossWarmUp, killed-lossWindow, nil).Latency(99)}
+	bystander := func(token record.Token, _ *record.Attempt) bool { return log.Clients[token.Client()].Connects[0].Node != node }
 	for from := killed; from+lossWindow <= log.End; from += lossWindow {
-		loss.After = append(loss.After, record.Summarize(log, from, from+lossWindow, nil).Latency(99))
+		loss.After = append(loss.After, record.SummarizeAll([]*record.Log{log}, from, from+lossWindow, nil, bystander).Latency(99))
 	}
 	for _, c := range log.Clients {
 		for _, a := range c.Attempts {
@@ -119,7 +120,7 @@ func (l *NodeLoss) String() string {
 	return fmt.Sprintf(`errors on the other nodes: %d
 the killed node's %d clients: inserting again within %v, but for %d
 p99 before: %v
-p99 of each %v after: %v
+the others' p99 in each %v after: %v
 p99 stays within %v: %s
 audit %v`, l.Bystanders, l.Displaced, l.SlowestReturn.Round(time.Millisecond), l.Stranded,
 		l.Before.Round(100*time.Microsecond), lossWindow, tails, tailLimit, settled, l.Audit)
