@@ -4,7 +4,7 @@
 the node kept its clients unless something spoke against the next server. A copy that is ahead in its log passed for a crash, and the only listed standby passed for the synchronous one.
 Looking for the habit found two more: the same copy put through a promotion, and a cold copy that had more sessions and transactions than the primary, which passed for a clean restart.
 
-Now `lostSince` ends every client that has had an answer, unless one of four things speaks for the server.
+Now `lostSince` ends every client that has had an answer, unless something speaks for the server.
 
 ## That it descends from the primary's run
 
@@ -13,8 +13,8 @@ Now `lostSince` ends every client that has had an answer, unless one of four thi
 | Counters and times that a copy would get wrong | What there was. Each is an inequality, which a busier copy satisfies. Deleted |
 | A pattern of committed and aborted transactions | Rejected on paper. It gives one bit for each transaction ID, so each node would burn dozens a second, and write to a database that it only serves |
 | The log ends exactly where the last check saw it | Rejected on paper. It holds only for an idle server, and after a switch of WAL files a copy can match it |
-| The standby streams from the restarted primary, and so accepts its log | Exact, but comes up to 5 s late, and all clients would have to wait for it. Not tried |
-| **The last commit's ID and microsecond** | Chosen for a crash. It needs `track_commit_timestamp`, and no right. Without it a crash ends clients, as it does directly |
+| **The synchronous standby replays the restarted primary's log** | Chosen for a crash, where there is one. At first I rejected it, since it comes up to 5 s late. But commits wait for that standby anyway, so only reads and logins pay |
+| **The last commit's ID and microsecond** | Chosen for a crash. It needs `track_commit_timestamp`, and no right. Without it or a standby, a crash ends clients, as it does directly |
 | **A number in the statistics** | Chosen for a clean restart, since only that keeps them. Any role can raise a catalog's count of scans, so nodes raise one until it spells the run's start. It writes nothing, and costs about 10 ms once |
 | **A standby was seen to keep pace, or has a slot of the primary's** | Chosen for a promotion. Before, any standby on the first timeline was taken to have followed |
 

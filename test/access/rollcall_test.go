@@ -122,21 +122,28 @@ func TestUserInUpstreamMayOnlyNameThePrimary(t *testing.T) {
 }
 
 // A crash looks the same as a restored snapshot. Only the standby can show that nothing is lost, in time for a client that has just written.
+// Without the times of commits, it must first follow the new run.
 func TestCrashEndsNoClientWhoseCommitsTheSynchronousStandbyShows(t *testing.T) {
 	t.Parallel()
-	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
-		s := newSite(t, localpg.Options{Install: install, HBA: passwordRules, Settings: map[string]string{"track_commit_timestamp": "on"}})
-		standby := startStandby(t, s)
-		synchronous.prepare(t, s)
-		proxy := harness.StartProxy(t, hostsURL(s.Addr, standby.Addr))
-		c := s.app.Via(proxy.Addr).Dial(t)
-		expect(t, "the insert", value(c, insert), "app")
-		harness.Must(t, s.Crash())
-		awaitSearches(t, proxy)
-		harness.Must(t, s.Restart(t.Context()))
-		proxy.AwaitReady(t)
-		expect(t, "its rows", value(c, "SELECT count(*) FROM t"), "1")
-	})
+	for _, tracks := range []string{"on", "off"} {
+		t.Run("track_commit_timestamp "+tracks, func(t *testing.T) {
+			t.Parallel()
+			harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+				settings := map[string]string{"track_commit_timestamp": tracks, "wal_retrieve_retry_interval": "100ms"}
+				s := newSite(t, localpg.Options{Install: install, HBA: passwordRules, Settings: settings})
+				standby := startStandby(t, s)
+				synchronous.prepare(t, s)
+				proxy := harness.StartProxy(t, hostsURL(s.Addr, standby.Addr))
+				c := s.app.Via(proxy.Addr).Dial(t)
+				expect(t, "the insert", value(c, insert), "app")
+				harness.Must(t, s.Crash())
+				awaitSearches(t, proxy)
+				harness.Must(t, s.Restart(t.Context()))
+				proxy.AwaitReady(t)
+				expect(t, "its rows", value(c, "SELECT count(*) FROM t"), "1")
+			})
+		})
+	}
 }
 
 // The primary runs on unfenced, which no node can rule out. But one that has been away asks the other hosts before it goes on.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -41,6 +42,9 @@ type fault struct {
 	strike  func(s *site, leader, next *member) (mend func())
 }
 
+// inPlace is the one fault after which the leader stays, since its Patroni starts it again.
+const inPlace = "restart after a crash"
+
 var faults = []fault{
 	{"switchover in a pause", true, func(s *site, leader, next *member) func() {
 		s.console("PAUSE ALL NODES")
@@ -50,6 +54,13 @@ var faults = []fault{
 	}},
 	{"switchover", false, func(_ *site, leader, next *member) func() {
 		leader.switchOverTo(next)
+		return func() {}
+	}},
+	{inPlace, false, func(s *site, leader, _ *member) func() {
+		pid, err := strconv.Atoi(leader.admin().Value(s.t, `SELECT split_part(pg_read_file('postmaster.pid'), E'\n', 1)`))
+		harness.Must(s.t, err)
+		harness.Must(s.t, syscall.Kill(pid, syscall.SIGQUIT))
+		harness.Eventually(s.t, "the server to end", func() bool { return network(pid) == "" })
 		return func() {}
 	}},
 	{"crash", false, func(_ *site, leader, _ *member) func() {
@@ -150,8 +161,14 @@ func (s *site) play(f fault) {
 
 	struck := time.Since(run.Began())
 	writable := make(chan time.Duration, 1)
-	go func() { writable <- awaitCommit(t.Context(), next).Sub(run.Began()) }()
+	probe := func(m *member) { writable <- awaitCommit(t.Context(), m).Sub(run.Began()) }
+	if f.name != inPlace {
+		go probe(next)
+	}
 	mend := f.strike(s, leader, next)
+	if f.name == inPlace {
+		probe(leader)
+	}
 	promoted := <-writable
 	awaitLoad((promoted - struck).Seconds() + 5) // what fell due meanwhile, and more
 	mend()

@@ -45,13 +45,14 @@ type milestone struct {
 
 // history follows the primary's commits from one health check to the next.
 type history struct {
-	of       Run
-	senders  []sender // at the latest check
-	quorum   quorum
-	flushed  uint64    // at the latest check
-	received receipts  // see noteStandby
-	readings []reading // likewise
-	rewinds  uint64    // how many primaries have lacked what a check had seen
+	of        Run
+	senders   []sender // at the latest check
+	quorum    quorum
+	flushed   uint64    // at the latest check
+	received  receipts  // see noteStandby
+	readings  []reading // likewise
+	recovered time.Time // when awaitStandby began
+	rewinds   uint64    // how many primaries have lacked what a check had seen
 
 	checks            atomic.Uint64
 	latest, preceding milestone
@@ -108,6 +109,7 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 	p.Confirmed, p.Alive = p.Position, time.Now()
 	h.of, h.flushed, h.snapshot, h.senders, h.quorum = next.Run, 0, "", nil, quorum{}
 	u.RelyOn(nil)
+	h.recovered = time.Time{}
 	h.received, h.readings, h.preceding, h.latest = nil, nil, milestone{}, milestone{lsn: next.Resumed.LSN, before: h.nextMoment()}
 	return rewound
 }
@@ -120,7 +122,7 @@ func (h *history) lostSince(p Progress, seen Sighting, next answer, strays uint6
 	ranBeside := next.Born.Before(p.Alive)
 	followed := h.isPromoted(p, seen, next) && (seen.Follows == h.of.Started || ranBeside && feeds(h.senders, slot, fork))
 	has := func(m milestone) bool {
-		return m.lsn != 0 && m.lsn <= fork && (followed || slices.Contains(next.seals.commits, m.seal))
+		return m.lsn != 0 && m.lsn <= fork && (followed || next.rejoined || slices.Contains(next.seals.commits, m.seal))
 	}
 	since := always
 	for _, m := range []milestone{h.preceding, h.latest} {
@@ -134,7 +136,7 @@ func (h *history) lostSince(p Progress, seen Sighting, next answer, strays uint6
 	case strays != h.quorum.strays:
 	case followed && ranBeside: // what it had received beyond the fork is no whole record
 		return Doubt{max(since, h.quorum.coveredUntil(slot, max(fork, seen.LSN), h.readings)), since}
-	case has(h.latest) && next.Place == h.of.Place && next.Born.After(p.Alive) && h.received.areWithin(fork, next.Born):
+	case (has(h.latest) || next.rejoined) && h.hasRecovered(p, next):
 		return Doubt{unchecked: since}
 	}
 	return Doubt{all: since}
@@ -160,10 +162,10 @@ func (u *Upstream) noteStandby(reports []Report, asked Moment) {
 	defer u.mu.Unlock()
 	h, m := &u.history, u.memory
 	for _, r := range reports {
-		slot := cmp.Or(r.Slot, m.sighting(r.Run).Slot)
-		if r.State != Standby || r.System != m.System || !r.Born.Before(m.Alive) || !feeds(h.quorum.all, slot, r.LSN) {
+		if !h.isMember(m, r) {
 			continue
 		}
+		slot := m.slotOf(r)
 		if 0 < m.LSN && m.LSN <= r.LSN && h.quorum.waitsFor(slot, r.LSN) {
 			h.received = h.received.with(receipt{r.LSN, r.Answered}, mostReceipts)
 		}
@@ -171,6 +173,13 @@ func (u *Upstream) noteStandby(reports []Report, asked Moment) {
 		h.readings = append(h.readings[max(0, len(h.readings)-mostReceipts):], reading{slot, r.LSN, asked})
 	}
 }
+
+// isMember reports whether a standby is in the quorum, and has run since before the last check.
+func (h *history) isMember(m Memory, r Report) bool {
+	return r.State == Standby && r.System == m.System && r.Born.Before(m.Alive) && feeds(h.quorum.all, m.slotOf(r), r.LSN)
+}
+
+func (m Memory) slotOf(r Report) string { return cmp.Or(r.Slot, m.sighting(r.Run).Slot) }
 
 const mostReceipts = 64
 

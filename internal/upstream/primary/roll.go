@@ -145,6 +145,11 @@ func (r *roll) conclude(ctx context.Context) (*backend.Conn, error) {
 		u.note(ctx, choice.Memory)
 		return nil, r.failure(choice)
 	}
+	if r.answers[i].Started != was.Started {
+		if err := r.awaitStandby(&r.answers[i]); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.enter(ctx, was, choice, r.answers[i]); err != nil {
 		return nil, err
 	}

@@ -45,11 +45,12 @@ func (u *Upstream) ownCaller() caller { return caller{login: u.Own(), kind: back
 // answer is what came of a login at one host. Only a server of the wanted kind leaves a backend.
 type answer struct {
 	Report
-	seals  seals
-	replay replay // of a standby
-	nodes  uint64 // that use it, if the upstream wants one
-	conn   *backend.Conn
-	err    error
+	seals    seals
+	rejoined bool   // see awaitStandby
+	replay   replay // of a standby
+	nodes    uint64 // that use it, if the upstream wants one
+	conn     *backend.Conn
+	err      error
 }
 
 func silence(address string) Report {

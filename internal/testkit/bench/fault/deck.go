@@ -104,8 +104,8 @@ func (s *site) deal(ctx context.Context, run *load.Run) ([]event, error) {
 			return nil, fmt.Errorf("before fault %d (%s): %w", len(events)+1, k.name, err)
 		}
 		e := event{kind: k, node: n.index, from: time.Since(run.Began())}
-		e.unsealed = !s.tracks && k.name == crash.name
-		e.unproved = e.unsealed || s.standby == nil || !s.tracks && k.name == fullDisk.name
+		e.unsealed = !s.tracks && k.name == crash.name && s.standby == nil
+		e.unproved = s.standby == nil
 		if err = k.inject(s, ctx, n); err == nil {
 			e.undone = time.Since(run.Began())
 			err = s.awaitRecovery(ctx, run)

@@ -84,7 +84,9 @@ func measureLoss(log *record.Log) (*NodeLoss, error) {
 		return nil, errors.New("the first node did not die in the middle of the run")
 	}
 	loss := &NodeLoss{Before: record.Summarize(log, lossWarmUp, killed-lossWindow, nil).Latency(99)}
-	bystander := func(token record.Token, _ *record.Attempt) bool { return log.Clients[token.Client()].Connects[0].Node != node }
+	bystander := func(token record.Token, _ *record.Attempt) bool {
+		return log.Clients[token.Client()].Connects[0].Node != node
+	}
 	for from := killed; from+lossWindow <= log.End; from += lossWindow {
 		loss.After = append(loss.After, record.SummarizeAll([]*record.Log{log}, from, from+lossWindow, nil, bystander).Latency(99))
 	}
