@@ -82,6 +82,7 @@ func startCluster(t *testing.T) *cluster {
 	t.Cleanup(func() { harness.Must(t, os.RemoveAll(dir)) })
 	harness.Must(t, os.Chmod(dir, 0o755))
 	ip(t, "link add name lan type bridge", "address add "+bridge+"/24 dev lan", "link set lan up")
+	unlinkAtEnd(t, "lan")
 	spawn(t, dir+"/etcd.log", "etcd", "--data-dir", dir+"/etcd", "--listen-client-urls", etcdURL, "--advertise-client-urls", etcdURL)
 
 	c := &cluster{t: t}
@@ -104,6 +105,10 @@ func ip(t *testing.T, commands ...string) {
 	for _, command := range commands {
 		harness.Run(t, "", "ip", strings.Fields(command)...)
 	}
+}
+
+func unlinkAtEnd(t *testing.T, link string) {
+	t.Cleanup(func() { harness.Must(t, exec.Command("ip", "link", "delete", link).Run()) })
 }
 
 // spawn starts a program that ends with the test, and shows the end of its log if that fails.
@@ -134,6 +139,7 @@ func (m *member) plugIn() {
 	harness.Eventually(m.t, "a network", func() bool { return network(m.machine) != network(os.Getpid()) })
 	m.t.Cleanup(func() { m.signal(syscall.SIGKILL) })
 	ip(m.t, fmt.Sprintf("link add name %s type veth peer name eth0 netns %d", m.name, m.machine), "link set "+m.name+" master lan up")
+	unlinkAtEnd(m.t, m.name)
 	for _, command := range []string{"address add " + m.ip + "/24 dev eth0", "link set eth0 up", "link set lo up"} {
 		harness.Run(m.t, "", "nsenter", append([]string{"-t", strconv.Itoa(m.machine), "-n", "ip"}, strings.Fields(command)...)...)
 	}
