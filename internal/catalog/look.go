@@ -23,8 +23,13 @@ func WithoutScan(index int, condition string) string {
 // These are true if the backend has heard of no change to any function, or relation, since it last computed them. HearSQL must come first.
 var (
 	FunctionsQuietSQL = WithoutScan(functionNamesIndex, "pg_catalog.to_regproc('pg_catalog.pgcarpool_has_no_such_look') IS NULL")
-	RelationsQuietSQL = WithoutScan(filesIndex, "pg_catalog.pg_filenode_relation('0', '1') IS NULL")
+	RelationsQuietSQL = FileStaysUnknownSQL("'1'")
 )
+
+// FileStaysUnknownSQL is RelationsQuietSQL for a series of looks that has a small number of its own.
+func FileStaysUnknownSQL(number string) string {
+	return WithoutScan(filesIndex, "pg_catalog.pg_filenode_relation('0', "+number+") IS NULL")
+}
 
 // CastsSQL changes with the database's own casts. No cache tells of those, so it needs a new snapshot.
 const CastsSQL = "(SELECT pg_catalog.bit_xor(pg_catalog.hashoidextended(oid, '0')) FROM pg_catalog.pg_cast WHERE oid OPERATOR(pg_catalog.>=) '16384'::pg_catalog.oid)"

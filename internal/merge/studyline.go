@@ -10,7 +10,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
-// studyLine lets studiesALogin studies run at a time, each of another table. The forms of a table follow each other, so that they
+// studyLine lets a few studies run at a time, each of another table. The forms of a table follow each other, so that they
 // share what the first has read. Otherwise the one that the most rows have asked for goes next, so a busy form does not wait behind
 // hundreds of rare ones. A study hands its backend to the next, which would else wait behind flushes for one that has none of its plans.
 type studyLine struct {
@@ -32,10 +32,16 @@ type desk struct {
 	since time.Duration
 }
 
+// width returns how many may run at a time.
+func (l *studyLine) width() int {
+	const backlogEach = 32
+	return min(studiesALogin+len(l.waiting)/backlogEach, studiesAtOnce)
+}
+
 // enter waits for a study's turn. It returns a backend with the study's scope, if it is handed one.
 func (l *studyLine) enter(u *lineUp) *desk {
 	l.mu.Lock()
-	if len(l.running) < studiesALogin && !slices.Contains(l.running, u.table) {
+	if len(l.running) < l.width() && !slices.Contains(l.running, u.table) {
 		l.running = append(l.running, u.table)
 		l.mu.Unlock()
 		return nil

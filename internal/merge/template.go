@@ -78,7 +78,8 @@ type study struct {
 	done chan struct{}
 	// asked is when it began or last asked the server. It is zero while it has no backend, when no row could run alone either.
 	asked       instant
-	besideSince instant      // see awaitBeside
+	besideSince instant // see awaitBeside
+	inLine      atomic.Bool
 	wanted      atomic.Int32 // by so many rows
 	partitions  int          // of its table, once it has a plan
 	locked      bool         // it has given up, since its table is locked. This is set before done is closed.

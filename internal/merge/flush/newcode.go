@@ -1,21 +1,16 @@
 package flush
 
-import (
-	"slices"
-
-	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
-)
+import "github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 
 // noteRun takes a step that may have run its tables' code, whether their plans know of any or not.
 func (p *program) noteRun(s *step) {
-	if s.role != forRows && s.role != forGuard {
+	if s.role != forRows && s.role != forGuard || p.noted {
 		return
 	}
 	for _, t := range p.tables {
-		if ran := &p.backend.ran; !slices.Contains(ran.unchecked, t) {
-			ran.unchecked = append(ran.unchecked, t)
-		}
+		p.backend.ran.unchecked[t] = struct{}{}
 	}
+	p.noted = true
 }
 
 // mayHaveNewCode is for a table that ran no code, and may have changed. Most DDL gives it none, and then costs no backend.

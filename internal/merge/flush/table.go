@@ -45,18 +45,21 @@ type Table struct {
 	facts                       *catalog.Table
 	check                       Statement
 	databaseCheck               string // the part of it that is the same for all tables
+	lookable                    *lookable
 	checkedReport               string // report with that part
 	condition                   string // see Identity
 	runsCode, lasting, notifies bool
 
-	retired   atomic.Bool
-	epoch     atomic.Uint64 // rises when a stamp fails, so that the other backends renew theirs without failing
-	verified  atomic.Int64  // when the latest check that passed began
-	led       atomic.Int64  // when a check last came before the rows
-	warned    atomic.Int64  // see warnOthers
-	largeTill atomic.Int64  // soon after its last large flush
-	shunTill  atomic.Int64  // a sequence has been found locked, which its functions may not need
-	crowded   atomic.Int32  // see crowdedFlushes
+	retired       atomic.Bool
+	epoch         atomic.Uint64 // rises when a stamp fails, so that the other backends renew theirs without failing
+	verified      atomic.Int64  // when the latest check that passed began
+	confirmed     atomic.Int64  // the same as a moment, and zero before the first
+	ownChecksTill atomic.Int64  // a moment
+	led           atomic.Int64  // when a check last came before the rows
+	warned        atomic.Int64  // see warnOthers
+	largeTill     atomic.Int64  // soon after its last large flush
+	shunTill      atomic.Int64  // a sequence has been found locked, which its functions may not need
+	crowded       atomic.Int32  // see crowdedFlushes
 }
 
 // Identity is all that must stay the same for plans on a table to hold.
@@ -84,6 +87,7 @@ func (t *Table) Weight() int { return t.facts.Weight() + len(t.check.SQL) + 2*le
 // NewTable returns the Table for facts that were read at the given time.
 func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 	t := &Table{facts: facts, runsCode: id.RunsCode, lasting: id.Lasting, notifies: id.Notifies, condition: cmp.Or(id.Condition, "true")}
+	t.lookable = newLookable(id, facts)
 	t.verified.Store(int64(read))
 	// Each search_path gets its own statement, which the server would otherwise plan again at each change of it.
 	database := fmt.Sprintf("%s -- %x", failUnless(facts.SameCasts()+" AND "+facts.SameDecoding()+" AND "+facts.SameDefaults(), whyChecked), xxhash.Sum64String(facts.Context()))
@@ -151,6 +155,12 @@ func searchesPartitions(p *plan.Plan) bool {
 // Verified returns when the latest check that passed began.
 func (t *Table) Verified() time.Duration { return time.Duration(t.verified.Load()) }
 
+// noteHeld follows a check of t that has passed.
+func (p *program) noteHeld(t *Table, now time.Duration) {
+	t.verified.Store(max(int64(now), t.verified.Load()))
+	t.confirmed.Store(int64(momentOf(p.began)))
+}
+
 // OID is the table's.
 func (t *Table) OID() uint32 { return t.facts.OID }
 
@@ -166,7 +176,6 @@ const (
 
 // noteCommit records a flush of so many rows, on any tables.
 func (t *Table) noteCommit(rows int, began time.Duration) {
-	t.verified.Store(int64(began))
 	if rows >= minCrowdedTripRows {
 		t.largeTill.Store(int64(began + claimingLasts))
 	}
@@ -180,9 +189,9 @@ func (t *Table) noteCommit(rows int, began time.Duration) {
 
 func (t *Table) isCrowded() bool { return t.crowded.Load() >= crowdedFlushes }
 
-func (t *Table) dueBeforeRows(now time.Duration) bool {
+func (t *Table) dueBeforeRows(now time.Duration, wide bool) bool {
 	interval := leadInterval
-	if t.isCrowded() {
+	if wide || t.isCrowded() {
 		interval = crowdedLeadInterval
 	}
 	// A backend that is listing its role's groups just as a GRANT commits can keep the old list. An insert
@@ -283,7 +292,7 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 		}
 		there := b.prepared[&f.table.check]
 		there.stamp, there.epoch, there.discards, there.stood = f.stamp, f.epoch, b.discards, false
-		f.table.verified.Store(int64(now))
+		p.noteHeld(f.table, now)
 	}
 	if stale != nil {
 		return &failure{err: ErrStale, step: step{role: forCheck, table: stale[0]}, stale: stale}

@@ -26,24 +26,35 @@ func (b *Backend) Doubted(tables []*Table, now time.Duration) (doubted []*Table,
 		there := b.use(&t.check) // so that it is not the next to be evicted
 		return there != nil && there.stamp != nil
 	}
-	if !slices.ContainsFunc(tables, isStamped) {
+	looked, others := b.divide(tables)
+	if looked == nil && !slices.ContainsFunc(others, isStamped) {
 		return tables, nil
 	}
-	p, stamps := &b.program, make([][]byte, len(tables))
+	p, stamps := &b.program, make([][]byte, len(others))
 	p.begin()
-	for i, t := range tables {
+	p.lookAtTables(&b.looks.behind, looked)
+	for i, t := range others {
 		if isStamped(t) {
 			p.checkDatabase(t)
 			p.query(&t.check, keepValue(step{}, &stamps[i]), nil)
 		}
 	}
-	failure := p.runHarmless()
-	if failure != nil && b.lost {
+	switch failure := p.runHarmless(); {
+	case failure == nil:
+	case b.lost:
 		return nil, failure.err
+	case failure.step.role == forTables:
+		b.lookFailed(looked, failure.err)
+		fallthrough
+	default:
+		return tables, nil
 	}
-	for i, t := range tables {
-		if failure == nil && stamps[i] != nil && slices.Equal(stamps[i], b.prepared[&t.check].stamp) {
-			t.verified.Store(int64(now))
+	for _, t := range looked {
+		p.noteHeld(t, now)
+	}
+	for i, t := range others {
+		if stamps[i] != nil && slices.Equal(stamps[i], b.prepared[&t.check].stamp) {
+			p.noteHeld(t, now)
 		} else {
 			doubted = append(doubted, t)
 		}

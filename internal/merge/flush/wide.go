@@ -7,7 +7,7 @@ import (
 )
 
 // A wide flush has a few rows for each of many tables. What it does for a table costs as much as those rows, and one bad row
-// wastes the work of all. So it guards even a table's only row, and leaves out what would only save a table's IDs from
+// wastes the work of all. So it guards even a table's only row, and seldom makes the tests that only save a table's IDs from
 // a rollback: any other table's row can cause one too. See journal/shared-queue.md.
 
 const minWideTables, minWideRows = 4, 8
