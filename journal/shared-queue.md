@@ -1,0 +1,36 @@
+# The queue that quiet tables share
+
+**Problem.** With dozens of tables, most have a row or two in a flush. The flush paid a check, a lock and a test of the sequence for each. Those rows went as statements of their own, which have no guard,
+so 1% of bad rows rolled back one flush in twelve, and the queue cut its batches for that. With 250 tenants each backend also had to stamp each table, at 0.5 ms.
+
+All figures are the flush backends' CPU for a merged row, from `carpoolbench run --form application` with 1,000 clients and one node: PostgreSQL 18, all on four cores of a busy machine, one run of 6 s each. Runs of one build differ by a tenth.
+
+| Change, each on top of the last | Seed 3, µs | Rolled back | Seeds 2 and 3, once reads were merged |
+|---|---|---|---|
+| None | 322 | 41 | 118; 150 |
+| A second flush only for a full batch | 238 | 48 | 132; 143 |
+| Checks and tests of sequences ahead of the rows are rare | 217 | 62 | |
+| One bad row turns on three guards for all of the flush's tables | 194 | 57 | |
+| A guarded table's only row goes over arrays | 204 | 28 | 105; 106 |
+
+The first gains only while the server is crowded. It first counted every table as a fixed cost, and so ran 250 tenants, with a row each, one flush at a time. Only tables with several rows count now.
+Arrays cost as much as the rollbacks that they save, and were kept for the tail.
+
+## One look in place of each table's check
+
+| Option | Verdict |
+|---|---|
+| Divide the tables among queues, each with a backend of its own | Judged on paper. The pool opens a backend only when none is idle, so the queues would take each other's |
+| One statement that names all tables, with one stamp | Judged on paper. It is prepared again for each new table, and an `ANALYZE` of any costs a plan of the versions' query |
+| Fail the flush if the backend has heard of any change | Each autovacuum would roll back a flush on each backend |
+| **Ask whether it has heard of any, and compare the versions only then** | Chosen. A version that one backend has compared serves all that have heard nothing since |
+
+For 48 tenants in a flush the look takes 450 µs, where their checks took 1,150. Half of that is the start of the versions' subplans, which seldom run. A second form without them was not built.
+A look ahead of the rows needs a series of its own: its snapshot is older than what it hears, so it would swallow the news of a change that it has not seen.
+
+The end-to-end test did not notice when the look was broken on purpose, probably since a pause gives it new backends. `TestNoLookPassesAChangedTable` does.
+
+## Not built
+
+A savepoint for each table would confine a bad row, but needs a block, a round trip after each error, and a transaction ID for each.
+Cutting a batch by table was in the first trial. Batches were no longer cut once they stopped failing.
