@@ -29,6 +29,9 @@ RESET ROLE;`
 		{"result", "", "SELECT * FROM r WHERE id = $1", "ALTER TABLE r ADD b int DEFAULT 7"},
 		{"column's name", "", "SELECT * FROM r WHERE id = $1", "ALTER TABLE r RENAME a TO b"},
 		{"parameter", "", byKey, "ALTER TABLE r ALTER id TYPE text USING '0' || id"},
+		{"wider parameter", "", byKey, "ALTER TABLE r ALTER id TYPE bigint"},
+		{"padded column", "", "SELECT id FROM r WHERE id = $1 AND a = 'old '", "ALTER TABLE r ALTER a TYPE char(5)"},
+		{"column's place", "", byKey, "ALTER TABLE r RENAME a TO b; ALTER TABLE r ADD a text"},
 		{"collation", "", byKey, `ALTER TABLE r ALTER a TYPE text COLLATE "POSIX"`},
 		{"view", "", byKey, swap + "CREATE VIEW r AS SELECT 1 AS id, current_setting('transaction_read_only') AS a"},
 		{"right", "ALTER TABLE r OWNER TO postgres; GRANT SELECT ON r TO app", byKey, "REVOKE SELECT ON r FROM app"},
@@ -49,21 +52,26 @@ RESET ROLE;`
 		play := func(db, server harness.Target, first, change string, step harness.Step, shared func() bool) harness.Transcript {
 			admin, db := server.As("postgres", "").Dial(t), db.With("search_path", `"$user",play`)
 			admin.MustQuery(t, reset+first)
-			crowd, newcomer := db.Dial(t), db.Dial(t)
-			defer func() { admin.Close(); crowd.Close(); newcomer.Close() }()
+			crowd, scout, newcomer := db.Dial(t), db.As("postgres", "").Dial(t), db.Dial(t)
+			defer func() { admin.Close(); crowd.Close(); scout.Close(); newcomer.Close() }()
 			for range 7 { // until the server has a generic plan
 				crowd.Do(step)
 			}
 			harness.Eventually(t, "the crowd to ride: "+step.String(), func() bool { return !crowd.Do(step).Failed() && shared() })
 			admin.MustQuery(t, change)
+			if len(step) > 1 { // the node learns of the change on another backend
+				scout.Do(harness.Query("BEGIN"), step, harness.Query("COMMIT"), harness.Query("SELECT 2"))
+			}
 			return newcomer.Do(step)
 		}
 		for _, p := range plays {
-			sql, code := p.sql+" -- "+p.name, strings.Contains(p.first+p.change, "FUNCTION") // a form that has been refused would rest
-			for _, step := range []harness.Step{harness.Extended(sql, 1), harness.Query(strings.ReplaceAll(sql, "$1", "1"))} {
+			sql := p.sql + " -- " + p.name // a form that has been refused would rest
+			for _, step := range []harness.Step{
+				harness.Extended(sql, 1), harness.Query(strings.ReplaceAll(sql, "$1", "1")), {harness.Parse("", sql), harness.DescribeStatement(""), harness.Sync()},
+			} {
 				before := s.reads(t, "merged")
 				s.same(t, p.name, play(s.direct, s.direct, p.first, p.change, step, func() bool { return true }),
-					play(s.proxied, s.behind, p.first, p.change, step, func() bool { return code || s.reads(t, "merged") > before }))
+					play(s.proxied, s.behind, p.first, p.change, step, func() bool { return s.reads(t, "merged") > before }))
 			}
 		}
 	})

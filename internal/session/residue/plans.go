@@ -72,6 +72,9 @@ func (b *Backend) ExpirePlans() {
 // WithholdPlans keeps them from other clients.
 func (b *Backend) WithholdPlans() { b.plans.offered = false }
 
+// HasPlans reports whether it may have any.
+func (b *Backend) HasPlans() bool { return b.plans.since != 0 }
+
 // HasOthersPlans reports whether any may be another client's than that of the lease.
 func (b *Backend) HasOthersPlans() bool { return b.plans.makers == several }
 

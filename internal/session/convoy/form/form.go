@@ -137,6 +137,8 @@ func obstacleIn(v *plain.Verdict) string {
 		return "it reaches " + v.Solitary + ", which may show or change its transaction"
 	case v.Level != plain.Plain || v.Kinds&^(plain.RunsCode|plain.ShowsCustom) != 0 || len(v.Locals)+len(v.Roles)+len(v.Schemas)+len(v.Rights) > 0:
 		return "it may use or leave something of its session's own"
+	case v.Kinds.Has(plain.RunsCode) && (!v.Held().Covered || !v.Held().Undoable):
+		return "it runs a function that raises notices, or whose plans cannot be shared"
 	}
 	return ""
 }
