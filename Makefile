@@ -37,7 +37,7 @@ test-long:
 
 # The tests of merging for further servers: fewer seeds, no pairs of cases, and no PostGIS.
 test-versions:
-	$(GO_TEST) -skip 'InPairs$$|^TestPostGIS$$|^TestExtensionsNotices' ./test/merging -schemas 15
+	PGCARPOOL_BACKEND_AFFINITY=true $(GO_TEST) -skip 'InPairs$$|^TestPostGIS$$|^TestExtensionsNotices' ./test/merging -schemas 15
 
 # Needs a C compiler. A node that finds a race goes on, and leaves a report.
 RACE = $(CURDIR)/bin/race
@@ -54,7 +54,7 @@ race-campaign:
 	! grep -r --include='report.*' '' $(RACE)
 
 test-drivers:
-	scripts/with-postgres test/drivers/run -parallel $(PARALLEL)
+	PGCARPOOL_BACKEND_AFFINITY=true scripts/with-postgres test/drivers/run -parallel $(PARALLEL)
 
 # Needs root, dpkg, rpm, systemd-analyze, helm, haproxy, nft, ip and promtool. The tests have no network.
 test-packaging: $(NFPM)

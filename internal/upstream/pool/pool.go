@@ -64,6 +64,7 @@ type Pool struct {
 	answered []*ledger.Request // whom unlock wakes
 
 	pauseTimeout time.Duration
+	affinity     bool
 	kin          func(context.Context, Plea) bool // see SetKin
 	herald       func(context.Context, Accepted)
 	entered      []process                // replication connections that a pause waits for
@@ -160,7 +161,7 @@ func (p *Pool) Reload(config Config) {
 func (p *Pool) configure(config Config) {
 	p.mu.Lock()
 	defer p.unlock()
-	p.pauseTimeout = config.PauseTimeout
+	p.pauseTimeout, p.affinity = config.PauseTimeout, config.Affinity
 	p.step(ledger.Configure{
 		Busy: config.BusyBackends, Wait: config.Wait, LookupWait: 2 * p.connectTimeout(), IdleTimeout: config.IdleTimeout,
 	})

@@ -6,24 +6,36 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
-// choose returns the idle slot that serves a request best, or nil. Among equals it takes the one that was freed last.
+// choose returns the idle slot that serves a request best, or nil. Among equals it takes the one that was freed last, so that others fall out of use.
+// But where each client can have a backend, it leaves the others theirs.
 func (l *Ledger) choose(r *Request) (best *Slot) {
 	if r.Fresh || l.gate.Stalled() {
 		return nil
 	}
-	most := unfit
-	for _, s := range slices.Backward(r.queue.group.idle) {
-		if best != nil && most >= good && s.conn.PID != r.Prefer { // only the preferred one can be better
-			continue
+	g, most := r.queue.group, unfit
+	for _, s := range slices.Backward(g.idle) {
+		if r.prefers(s) && l.fit(r, s) == perfect {
+			return s
 		}
-		if fit := l.fit(r, s); fit > most {
-			best, most = s, fit
+	}
+	leaves := r.Client != 0 && g.clients.Count() <= len(g.slots)
+	for i := range g.idle {
+		if !leaves {
+			i = len(g.idle) - 1 - i
 		}
-		if most == perfect || most == good && r.Prefer == 0 {
+		if fit := l.fit(r, g.idle[i]); fit > most {
+			best, most = g.idle[i], fit
+		}
+		if most >= good {
 			break
 		}
 	}
 	return best
+}
+
+// prefers reports whether s may still have the statements or plans of r's client.
+func (r *Request) prefers(s *Slot) bool {
+	return r.Client != 0 && s.client == r.Client || r.Prefer != 0 && s.conn.PID == r.Prefer
 }
 
 // fitness ranks the idle slots for one request.
@@ -42,7 +54,7 @@ func (l *Ledger) fit(r *Request, s *Slot) fitness {
 	if s.kind != q.kind && !borrows || !q.starts(s) || s.conn.Customs() > 0 && !s.conn.Suits(r.Want) || q.leaves(s) {
 		return unfit
 	}
-	preferred := r.Prefer != 0 && s.conn.PID == r.Prefer
+	preferred := r.prefers(s)
 	switch {
 	case q.lenders != NoLenders: // one that has its plans, and else one that lends nothing
 		return fitness(2*one(q.lenders == FlushLenders && s.conn.HasPrepared()) + one(s.kind == q.kind))

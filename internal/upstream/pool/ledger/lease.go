@@ -71,7 +71,7 @@ func (l *Ledger) relieveDialer() {
 // lease gives r a slot that is idle, or that was made ready for it.
 func (l *Ledger) lease(r *Request, s *Slot) {
 	unchecked := s.state == Idle && l.now.Sub(s.since) >= trustedIdle
-	if s.queue = r.queue; r.queue.pins {
+	if s.queue, s.client = r.queue, r.Client; r.queue.pins {
 		l.move(s, Pinned)
 	} else {
 		l.move(s, Leased)

@@ -61,6 +61,7 @@ type Slot struct {
 	opened   time.Time // and ended
 	warmed   time.Time // when its first lease did
 	cold     bool      // its first lease has not ended
+	client   uint32    // of its current or last lease; see Request
 	keeper   bool      // it had a look-up's plans when it last came back
 	spent    bool      // it serves no further lease, as when its defaults are in doubt
 
