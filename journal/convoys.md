@@ -76,6 +76,8 @@ CPU in µs for a request, the server's and then the node's, with 1,000 clients. 
 - **Docking by the size of a convoy was wrong.** When the node is the limit, most clients wait to be read, and convoys are small. Clients left the dock and came back, which took a sixth of the profile.
   A lane's crowd now lasts 50 ms. That share went, but the node's CPU did not measurably fall: 21.0 and 25.1 before, 21.7 and 22.5 after, with convoys as small as before.
 - **A convoy now leaves by its work,** when that is 60 µs times the square of those under way. With 20 µs and 64 reads at most the server took 14.9 and 17.4 µs, with 60 µs and 128 it took 10.6 and 10.7, and with 200 µs 11.6 and 14.2.
+- **Few clients are better off alone.** With 8, 12, 24 and 64 clients, passing through gave 8,700, 9,700, 15,200 and 15,500 reads a second, and convoys 5,900, 8,300, 15,900 and 21,200 (four busy cores, one run each).
+  So `convoy-from` is 16, where the trial had 8. The server's CPU is lower at any count: 41 µs in place of 82 with 12 clients.
 - **The floor is the kernel.** One receive and one send for each read are 54% of the node's profile, and a send over loopback includes waking the client. All of a convoy's own code is 14%.
 
 ## What went wrong
