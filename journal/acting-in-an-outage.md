@@ -15,6 +15,8 @@ With the manual's example for Patroni, `pgcarpool_ready` stayed 1 while all writ
 An order has a time, and a process obeys only a later one than it knows, so a successor that lacks it resumes nobody. A `RESUME` that a process finds at its start is history: otherwise an upgrade would end a node's own pause.
 Each process takes an advisory lock once it has obeyed, and the console waits until every process in the census has one. A node that is stopped stays in the census, so the command fails and names it.
 
+At first the console then [waited for orphans](orphans.md) too, in case a node had just been killed. That cost each order 1.5 s, and any long direct statement failed it. It now does so only if the census has lost a peer within a minute.
+
 What it does not do: **it needs a primary.** Advisory locks on the standbys could carry an order through an outage, but nobody could tell who had heard it. With no primary, each console takes `PAUSE`.
 A node that has read the order just before it was written, and then stalls for half a second before it first shows itself, is not waited for. It pauses at its next check.
 

@@ -126,3 +126,21 @@ func TestConsoleOpensWithNoPrimary(t *testing.T) {
 	console.MustQuery(t, "RESUME")
 	awaitStatus(t, node, "/readyz", http.StatusOK)
 }
+
+func TestOrderWaitsForStrangersOnlyIfANodeHasJustGone(t *testing.T) {
+	t.Parallel()
+	pg := harness.StartPostgres(t, localpg.Options{Settings: unsynced})
+	first, killed := harness.StartProxy(t, pg.URL, "--pause-timeout=1s"), harness.StartProxy(t, pg.URL)
+	console := consoleOf(first, "postgres", "").Dial(t)
+	harness.Must(t, pg.Admin().Dial(t).Send(harness.Query("SELECT pg_sleep(600)")))
+	harness.Eventually(t, "the direct statement", func() bool {
+		return pg.Admin().Value(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") == "1"
+	})
+	console.MustQuery(t, "PAUSE ALL NODES; RESUME ALL NODES")
+
+	killed.Kill()
+	harness.Eventually(t, "its backends to end", func() bool {
+		return pg.Admin().Value(t, "SELECT count(DISTINCT split_part(application_name, ' ', 4)) FROM pg_stat_activity WHERE application_name LIKE 'pgcarpool node %'") == "1"
+	})
+	wantCode(t, console.Query("PAUSE ALL NODES"), "55000")
+}

@@ -18,6 +18,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
 )
 
 // order is the operator's latest word. The zero value is none.
@@ -65,6 +66,7 @@ type Pool interface {
 	Resume()
 	SuspectOrphans()
 	Hurry()
+	Node() *share.Node
 }
 
 // Follower obeys orders for one process, and gives them. It is safe for concurrent use.
@@ -193,7 +195,9 @@ func (f *Follower) Give(ctx context.Context, pauses bool) error {
 	if err := f.await(ctx, c, o); err != nil || !pauses {
 		return err
 	}
-	f.pool.SuspectOrphans() // of a node that has just been killed
+	if f.pool.Node().PeerHasLeft(ctx) { // otherwise any busy direct client would fail the order
+		f.pool.SuspectOrphans()
+	}
 	f.mu.Lock()
 	stands, latest := f.stands, f.latest
 	f.mu.Unlock()

@@ -3,6 +3,7 @@ package share
 import (
 	"context"
 	"encoding/base64"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -124,6 +125,12 @@ func (n *Node) Nodes() int { return int(n.others.Load()) + 1 }
 
 // setPeers needs n.mu.
 func (n *Node) setPeers(others map[string]other) {
+	for name, was := range n.peers {
+		if was.peer {
+			n.left[name] = time.Now()
+		}
+	}
+	maps.DeleteFunc(n.left, func(name string, at time.Time) bool { return others[name].peer || time.Since(at) > leftFor })
 	var peers int32
 	for _, other := range others {
 		if other.peer {
@@ -146,4 +153,15 @@ func (n *Node) Namesakes(ctx context.Context, id int, kin []string) (count int, 
 		}
 	}
 	return count, err
+}
+
+// leftFor is how long a node that has gone is remembered.
+const leftFor = time.Minute
+
+// PeerHasLeft reports whether another node has lately stopped or been killed, or may have been.
+func (n *Node) PeerHasLeft(ctx context.Context) bool {
+	err := n.FindPeers(ctx)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return err != nil || len(n.left) > 0
 }
