@@ -9,7 +9,7 @@ With 250 tenants some rows waited for 8 s. The server's CPU for each statement (
 | Forms of one table ran side by side, and each proved its functions and read its version | They follow each other, and share that. The version is left to the first check, which compares it anyway |
 | A refused form was studied afresh after 1, 2, 4 and 8 s | It takes what another form has read since its own verdict ran out |
 | The allowance counted a study's time, which on a crowded server is its wait for a core | A study counts for 3 ms at most, and more with partitions. The allowance is four times as large, and a long line runs eight at a time |
-| After a second a row ran alone. On a new node that took a login and a proof, for which sessions queue while they hold their backends | It waits on while the line moves, for up to four times `study-wait` |
+| After a second a row ran alone. On a new node that took a login and a proof, for which sessions queue while they hold their backends | It waits on while the line moves, and so does a Parse. With a bound of 4 s, 2,000 tenants left the line for a longer one. Sessions whose proofs differ now read up to eight at a time |
 
 Each figure is of one run, on four cores of a busy machine, with PostgreSQL 18.
 

@@ -36,7 +36,10 @@ func (c *Client) Describe(sql []byte, declared []uint32, proof Proof, inPause fu
 			return nil
 		}
 		t, v, stop := c.choose(t)
-		if outlastsPause(stop) {
+		if now := e.now(); stop == stopOverdue && c.waitsInLine(t.studying(), now) {
+			c.waiter.restart(now, e.config.Limits.StudyWait)
+			continue
+		} else if outlastsPause(stop) {
 			continue
 		} else if v == nil || v.shape == nil || v.borrowed || v.literalsParsed || c.mayMisread(t) || e.switches.off(v.plan.Table) {
 			return nil

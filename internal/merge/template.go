@@ -135,6 +135,12 @@ func (t *template) lane(seed maphash.Seed, huge bool) pool.Table {
 	return pool.Table(maphash.Comparable(seed, key))
 }
 
+func (t *template) studying() *study {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.study
+}
+
 // startStudy returns the study of t that is under way, or begins one. It returns nil if it is not the time for that.
 func (e *Engine) startStudy(t *template, now time.Duration) *study {
 	t.mu.Lock()

@@ -16,34 +16,15 @@ type Database struct {
 	plain.Prover
 	Customs carry.Customs
 
-	reading    chan struct{} // full while a session reads definitions
+	turns      *turns
 	usualNames atomic.Pointer[settings.Set]
-	turns      atomic.Uint64 // at that, so far
-	changed    atomic.Int64  // the plain.Moment of the last DDL through this node
-	read       atomic.Int64  // and of the last look-up
-	surprised  atomic.Int64  // and of the last NoteSurprise
+	changed    atomic.Int64 // the plain.Moment of the last DDL through this node
+	read       atomic.Int64 // and of the last look-up
+	surprised  atomic.Int64 // and of the last NoteSurprise
 	timedKeys  timedKeys
 
 	mu                    sync.Mutex
 	quietFrom, quietUntil plain.Moment // a span in which no relation has changed
-}
-
-// TakeTurn waits for other sessions' look-ups, unless one is stuck, and returns what ends the turn. After DDL, or when many
-// backends are new, all want the same one.
-func (d *Database) TakeTurn() (end func()) {
-	const patience = 200 * time.Millisecond
-	for {
-		before := d.turns.Load()
-		select {
-		case d.reading <- struct{}{}:
-			d.turns.Add(1)
-			return func() { <-d.reading }
-		case <-time.After(patience):
-			if d.turns.Load() == before {
-				return func() {}
-			}
-		}
-	}
 }
 
 // NoteRead takes a look-up, and reports whether another has just gone before it.

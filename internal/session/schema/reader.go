@@ -55,8 +55,10 @@ func (r *Reader) Refresh(ask catalog.Ask, since plain.Moment, verdicts []*plain.
 	if !slices.ContainsFunc(verdicts, due) {
 		return false, nil
 	}
-	defer r.TakeTurn()()
-	if !slices.ContainsFunc(verdicts, due) {
+	end := r.turns.take()
+	reads := slices.ContainsFunc(verdicts, due)
+	defer end(reads)
+	if !reads {
 		return false, nil
 	}
 	if !r.IsForbidden() {
