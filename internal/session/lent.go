@@ -56,7 +56,7 @@ func (s *session) chooseLoan(n *need, pins bool) {
 	if n.loan = s.loanFor(*n, pins); n.unfit {
 		n.loan = pool.NoLoan
 	}
-	lent := n.loan != pool.NoLoan && s.advice.Lends(n.loan) != n.refused
+	lent := n.loan != pool.NoLoan && (n.refused && !n.refusedLent || !n.refused && s.advice.Lends(n.loan))
 	if lent != s.env.Lent {
 		s.setSettings(s.env.SetLent(lent))
 	}
@@ -172,7 +172,11 @@ func (s *session) vetLent(ask func(sql string) ([][]string, error)) (*wire.Error
 		return nil, err
 	}
 	verdicts := l.work.reach.ToRefresh()
-	changed, err := s.catalog.Refresh(s.asideFor(s.m.pool.Patience(pool.Lookup)), plain.Now(), verdicts)
+	patience := s.m.pool.Patience(pool.Lookup)
+	if l.precious { // there may be no other backend
+		patience = asideTimeout
+	}
+	changed, err := s.catalog.Refresh(s.asideFor(patience), plain.Now(), verdicts)
 	if s.signals.Cancelled() {
 		return sqlerr.Cancelled(), nil
 	}

@@ -28,7 +28,7 @@ func TestClientThatCanGetNoBackendIsEndedBeforeAnythingRuns(t *testing.T) {
 		app := s.app.Via(harness.StartProxy(t, s.URL, "--max-backends", "6").Addr)
 		var last *harness.Client
 		for n := range 7 {
-			last = app.With("options", fmt.Sprint("-c app.tenant=", n)).Dial(t)
+			last = app.With("options", fmt.Sprint("-c app.tenant=é", n)).Dial(t) // only ASCII is lent
 		}
 		s.exec(t, "ALTER ROLE app PASSWORD 'second'")
 		s.expectEnded(t, last, "28P01")
