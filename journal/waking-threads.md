@@ -35,6 +35,14 @@ With 256 clients that send back to back it hardly rests: 68,300 and 67,100 rows/
 
 The first version lost an event now and then, and its new test hung. We had believed that Linux always rings when a descriptor that is ready is unmuted. It does not if that is still on the set's ready list from before. So the loop looks once more after it has unmuted.
 
+## Drivers that describe before each row
+
+A survey of the forms and protocol modes on busy cores found a row at 37 to 46 µs in all but two. One that describes first took 72, and one that also deallocates 99. Each such request sent its client back to its own goroutine for good.
+Now the dock answers a description too: it joins the table's next check, which kicks it. Anything but a passed check goes back to the goroutine, which asks again.
+
+In three alternating pairs of saturated runs on four busy cores, a row took 63, 55 and 71 µs before, and 47, 45 and 56 after. The load generator took 35, 31 and 39, and then 33, 32 and 38.
+A `DEALLOCATE` behind each row still keeps its client out of the dock.
+
 ## What is left
 
 The target of 25 µs is missed on this host, whose load generator takes 29 µs for a row when saturated and 49 at this rate, though it only writes a request and reads a reply.

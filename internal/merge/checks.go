@@ -19,6 +19,26 @@ type check struct {
 	began time.Duration
 	err   error
 	done  chan struct{}
+	bells []*bell // of the clients that follow it without blocking; checks.mu guards this
+}
+
+// follow has a bell rung when a check ends, unless that has by now.
+func (c *checks) follow(check *check, b *bell) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	check.bells = append(check.bells, b)
+}
+
+// end wakes all who wait for a check.
+func (c *checks) end(check *check) {
+	close(check.done)
+	c.mu.Lock()
+	bells := check.bells
+	check.bells = nil
+	c.mu.Unlock()
+	for _, b := range bells {
+		b.ring()
+	}
 }
 
 // checks has those that have yet to begin, for each scope that runs any. They will share a transaction.
@@ -88,7 +108,7 @@ func (e *Engine) runChecks(s scope, checks []*check) {
 		if c.err = err; err == nil && slices.Contains(doubted, c.table.Table) {
 			e.checkAlone(s, c)
 		} else {
-			close(c.done)
+			e.checks.end(c)
 		}
 	}
 }
@@ -100,7 +120,7 @@ func (e *Engine) checkAlone(s scope, c *check) {
 	t := c.table
 	t.loneCheck = c
 	e.spawn(func() {
-		defer close(c.done)
+		defer e.checks.end(c)
 		c.err = e.withBackend(e.ctx, s, func(b *flush.Backend) error { return b.Verify(t.Table, c.began) })
 		t.record(c.err, c.began)
 		e.checks.mu.Lock()

@@ -41,7 +41,7 @@ func (c *Client) Describe(sql []byte, declared []uint32, proof Proof, inPause fu
 			continue
 		} else if outlastsPause(stop) {
 			continue
-		} else if v == nil || v.shape == nil || v.borrowed || v.literalsParsed || c.mayMisread(t) || e.switches.off(v.plan.Table) {
+		} else if !c.mayDescribe(t, v) {
 			return nil
 		}
 		if stop := c.confirm(t, v, asked); stop == nil {
@@ -50,6 +50,54 @@ func (c *Client) Describe(sql []byte, declared []uint32, proof Proof, inPause fu
 			return nil
 		}
 	}
+}
+
+// mayDescribe reports whether a verdict, which may be nil, has the description that the client's own Parse would get.
+func (c *Client) mayDescribe(t *template, v *verdict) bool {
+	return v != nil && v.shape != nil && !v.borrowed && !v.literalsParsed && !c.mayMisread(t) && !c.engine.switches.off(v.plan.Table)
+}
+
+// askedDescription holds if its check passes, and has begun since some time.
+type askedDescription struct {
+	*Description
+	check *check
+	since time.Duration
+}
+
+// AskToDescribe begins Describe for a session that must not block, and reports whether it could. The session may then follow Described.
+func (c *Client) AskToDescribe(sql []byte, declared []uint32, proof Proof) bool {
+	defer c.release()
+	e, w := c.engine, &c.waiter
+	w.begin(e.now(), e.config.Limits.StudyWait)
+	w.noBlock = true
+	defer func() { w.noBlock = false }()
+	t, err := c.findTemplate(&Request{SQL: sql, Params: declared, Bind: &noParams, Proof: proof})
+	if err != nil || e.switches.offByName(t.form.table) {
+		return false
+	}
+	t, v, _ := c.choose(t)
+	if !c.mayDescribe(t, v) {
+		return false
+	}
+	w.asked = askedDescription{v.description, e.verify(t.key.scope, v.shape.table), max(w.began, v.studied)}
+	e.checks.follow(w.asked.check, &w.bell)
+	return true
+}
+
+// Described tells how far that is. The description comes with Answered. After Involved, the session must call Describe.
+func (c *Client) Described() (*Description, Progress) {
+	asked := c.waiter.asked
+	select {
+	case <-asked.check.done:
+		if c.waiter.asked.check = nil; asked.check.err == nil && asked.check.began >= asked.since {
+			return asked.Description, Answered
+		}
+	default:
+		if c.waiter.stayAlert() {
+			return nil, Underway
+		}
+	}
+	return nil, Involved
 }
 
 // mayMisread reports whether the client's own Parse could refuse a literal that its form's study has read under another style.

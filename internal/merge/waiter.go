@@ -25,6 +25,8 @@ type waiter struct {
 
 	began, deadline time.Duration
 	arrived         time.Duration // began, but for restarts
+
+	asked askedDescription
 }
 
 // bell wakes a client, which then looks for the reason. It may find none.
