@@ -80,6 +80,22 @@ CPU in µs for a request, the server's and then the node's, with 1,000 clients. 
   So `convoy-from` is 16, where the trial had 8. The server's CPU is lower at any count: 41 µs in place of 82 with 12 clients.
 - **The floor is the kernel.** One receive and one send for each read are 54% of the node's profile, and a send over loopback includes waking the client. All of a convoy's own code is 14%.
 
+## At full size
+
+A quiet machine with 32 cores: 8 for PostgreSQL 18, and 4 for one node or four PgBouncers 1.26, with 32 backends and 1,000 clients. Three alternating runs of
+`carpoolbench apps --seeds 11 --rounds 1 --warm-up 1500ms --duration 2s`, a seed that nothing was tuned on. Every answer was right. "After" has all other work up to `512d6fa9` too, such as shared plans.
+
+| Load | Before, over PgBouncer | After | Requests a second | CPU in µs: server, node | PgBouncer's | Target |
+|---|---|---|---|---|---|---|
+| `prepared` | 0.36, 0.32, 0.34 | 2.17, **1.84, 1.90** | 176,000 to 186,000 | 12, 19 | 67, 42 | 2: missed twice |
+| `unnamed` | 0.50, 0.48, 0.50 | 2.30, 2.24, 2.42 | 174,000 to 180,000 | 12, 19 | 105, 44 | 2 |
+| `simple` | 0.47, 0.46, 0.47 | 2.05, 2.04, 2.03 | 170,000 to 175,000 | 12, 20 | 93, 42 | 2 |
+| `api` | 0.37, 0.41, 0.43 | 2.16, 2.41, 2.16 | 133,000 to 153,000 | 27, 26 | 122, 53 | 2 |
+| `orm` | 0.34, 0.34, 0.34 | **1.16, 1.11, 1.14** | 57,000 to 60,000 | 65, 59 | 125, 72 | 1.2: missed |
+
+Reads by key use a quarter of the server's cores, and 85% of the node's. So the node is the limit, and a second one should add to the rate where a further PgBouncer would meet a full server; that was not run.
+Left to try: the idle 15%, and fewer system calls by `io_uring`. In `orm` each transaction takes its client out of the dock.
+
 ## What went wrong
 
 A convoy whose forms were all refused waited for the replies to its set-up, which had no Sync behind it. That held a backend for good. The tests of convoys all passed. The old session scripts, played with every read merged, ran out of backends at once.
