@@ -15,8 +15,8 @@ The node's whole work sets how long every row may wait for company, and its quot
 
 ## The rule
 
-A queue is quiet if a flush for each of its rows would keep it under a quarter of an even part of the node's work. Its rows then leave at once, and its flights need no turn.
-All quiet queues together so add a quarter at most, and a lone queue or equal ones are never quiet.
+A queue is quiet if a flush for each of its rows would keep it under a tenth of an even part of the node's work. Its rows then leave at once, and its flights need no turn.
+All quiet queues together so add a tenth at most, and a lone queue or equal ones are never quiet.
 
 In the model of `batch`, a quiet queue's p99 is 1.45 ms alone. Beside 300,000 rows a second it was 10.1 ms, and is 1.75.
 With 2, 4, 12 or 100 queues under Zipf's law the model's server did the same work as before, within 2%.

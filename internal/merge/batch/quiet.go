@@ -4,7 +4,7 @@ package batch
 // would pay for another's flood, and spare the server next to nothing. See journal/fairness.md.
 
 // quietShare is the most that all quiet queues together add to the node's work.
-const quietShare = 0.25
+const quietShare = 0.1
 
 // IsQuiet reports whether the queue would stay far below an even part of the node's work, if each of its rows had a flush.
 // A lone queue never is, nor one of several equal ones.

@@ -116,7 +116,7 @@ func TestManyQueuesLeaveTheServerRoom(t *testing.T) {
 
 func TestFloodLeavesAQuietQueueItsLatency(t *testing.T) {
 	p99 := func(flood float64) time.Duration {
-		m := town{queues: 2, cores: 8, rate: flood, quietRate: 500, fixed: 400 * time.Microsecond, perRow: 20 * time.Microsecond, commit: time.Millisecond}
+		m := town{queues: 2, cores: 8, rate: flood, quietRate: 200, fixed: 400 * time.Microsecond, perRow: 20 * time.Microsecond, commit: time.Millisecond}
 		quiet := slices.Sorted(slices.Values(m.run(2, -1)[1].quiet))
 		return quiet[len(quiet)*99/100]
 	}
