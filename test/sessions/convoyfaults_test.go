@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -84,15 +85,21 @@ func TestFaultsMeetARidingRead(t *testing.T) {
 		},
 		"pause": func(t *testing.T, pg *harness.Postgres) {
 			h := holdRead(t, pg)
-			console := h.console(t)
+			console, later := h.console(t), h.proxied.Dial(t)
 			harness.Must(t, console.Send(harness.Query("PAUSE")))
 			h.release()
-			h.expect(t, "", "277")
-			console.Receive()
-			harness.Must(t, h.client.Send(harness.Query("SELECT id FROM item WHERE id = 3")))
-			harness.Eventually(t, "the next read to wait", func() bool { return h.gauge(t, "pgcarpool_backend_waiters") == 1 })
+			if replies := console.Receive(); replies.Failed() {
+				t.Fatalf("PAUSE got:\n%v", replies)
+			}
+			harness.Must(t, later.Send(harness.Query("SELECT id FROM item WHERE id = 3")))
+			harness.Eventually(t, "the later read to wait for a backend", func() bool {
+				return slices.ContainsFunc(console.MustQuery(t, "SHOW CLIENTS"), func(row string) bool {
+					return strings.HasPrefix(row, strconv.Itoa(int(later.PID))+"|") && strings.Contains(row, "|waiting|")
+				})
+			})
 			console.MustQuery(t, "RESUME")
-			h.expect(t, "", "3")
+			h.expect(t, "", "277") // only now, if its convoy has met a change and it had to go again
+			heldRead{client: later}.expect(t, "", "3")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
