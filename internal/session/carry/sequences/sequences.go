@@ -12,6 +12,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
@@ -46,9 +47,10 @@ type Work struct {
 
 // Carrier stays with one backend.
 type Carrier struct {
-	Line  *relay.Line
-	Reach *reach.Set
-	Work  *Work
+	Line    *relay.Line
+	Reach   *reach.Set
+	Work    *Work
+	Execute func(st lease.Statement, o relay.Op, args ...string) // queues a statement that the backend keeps prepared
 
 	// The client that has the backend.
 	Values *Values

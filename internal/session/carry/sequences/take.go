@@ -2,7 +2,10 @@ package sequences
 
 import (
 	"cmp"
+	"encoding/json"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -76,6 +79,8 @@ func (c *Carrier) TakeCheck(row []string, counts map[uint32]string, changed func
 	switch {
 	case len(texts) == 1:
 		w.draws = drewNothing
+	case len(texts) == 2 && carry.HasUnreadable([][]string{texts}) && c.takeAsOther(texts[1], changed()):
+		w.draws = drawsRead
 	case carry.HasUnreadable([][]string{texts}) && len(c.otherReaders(changed())) > 0:
 		w.draws = drawsUnread
 	case len(texts) == 2 || sources == 1 && lastval != "":
@@ -85,6 +90,30 @@ func (c *Carrier) TakeCheck(row []string, counts map[uint32]string, changed func
 		w.draws = drawsUnread
 	}
 	return counts
+}
+
+// takeAsOther takes the text for the one sequence that was drawn from, whose value the backend's role may not read. It reads that as a role
+// that the client has taken, as a gateway's has, and reports whether no probe is needed.
+func (c *Carrier) takeAsOther(text string, changed Roles) bool {
+	readers := c.otherReaders(changed)
+	for _, role := range c.Reach.Roles {
+		if !slices.Contains(readers, role) {
+			readers = append(slices.Clip(readers), role)
+		}
+	}
+	if len(readers) == 0 || changed.User || slices.Contains(readers, plain.Unknown) || len(c.Reach.Roles) > 1 {
+		return false
+	}
+	oid := strings.TrimSpace(text)
+	names, _ := json.Marshal(readers)
+	rows, err := c.Line.Ask(relay.Query{Once: true, Queue: func() { c.Execute(lease.DrawAsOther, relay.Asked(), string(names), oid) }})
+	if err != nil {
+		return false
+	}
+	values := append(rows, []string{"", ""})[0]
+	c.Values.NoteRoles(c.Reach.Roles)
+	c.Values.Absorb([][]string{{"0 " + values[0], oid + " " + values[1]}})
+	return true
 }
 
 // Probe is what Take needs beyond the backend.
