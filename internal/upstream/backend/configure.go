@@ -59,6 +59,16 @@ func (c *Conn) Suits(want settings.Set) bool {
 	return true
 }
 
+// HasJust reports whether c Suits want, and would learn no new name by it.
+func (c *Conn) HasJust(want settings.Set) bool {
+	for name := range want.Outside(c.custom) {
+		if settings.IsCustom(name) && !c.StartedWith(name) {
+			return false
+		}
+	}
+	return c.Suits(want)
+}
+
 // Fitting returns want with the custom settings that c has had, so that c Suits it.
 func (c *Conn) Fitting(want settings.Set) settings.Set { return c.custom.Overlay(want) }
 

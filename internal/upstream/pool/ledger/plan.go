@@ -57,6 +57,11 @@ func (l *Ledger) next(now time.Time) (next *Request, chosen move) {
 			return r, move{step: reuse, victim: chosen.victim}
 		}
 	}
+	if chosen.victim != nil && (chosen.step == reuse || chosen.step == open) {
+		if r := l.namesake(next, chosen.victim); r != nil {
+			return r, move{step: reuse, victim: chosen.victim}
+		}
+	}
 	return next, chosen
 }
 

@@ -16,6 +16,7 @@ type Request struct {
 	queued        bool
 	ahead, behind *Request // its neighbours in its queue
 	dialled       bool     // a dial has had it, and may go on after the answer
+	passed        uint8    // how many namesakes have gone before it
 
 	answered bool // or withdrawn
 	slot     *Slot

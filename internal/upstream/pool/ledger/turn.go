@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // Where uses take turns, each turn costs the server a login. So a backend stays for longer, the more nodes there are.
@@ -57,6 +59,24 @@ func (l *Ledger) owed(s *Slot, now time.Time) *Request {
 		r := q.head()
 		if q.group == s.group && r.arrived.Before(s.opened) && l.choose(r) == s && l.admits(q, now) {
 			return r
+		}
+	}
+	return nil
+}
+
+// maxPassed bounds both how many namesakes go before a request, and how far behind it one is looked for.
+const maxPassed = 16
+
+// namesake returns a request close behind r that wants just the custom settings that s has had, if r wants others.
+// A backend never forgets their names. So r would close s, or spoil it for those clients, while one of its own sort is about to return.
+func (l *Ledger) namesake(r *Request, s *Slot) *Request {
+	if r.behind == nil || r.Fresh || r.passed >= maxPassed || s.group != r.queue.group || s.kind != backend.General || s.state != Idle || s.conn.HasJust(r.Want) {
+		return nil
+	}
+	for i, other := 0, r.behind; i < maxPassed && other != nil; i, other = i+1, other.behind {
+		if !other.Fresh && s.conn.HasJust(other.Want) && l.fit(other, s) != unfit {
+			r.passed++
+			return other
 		}
 	}
 	return nil
