@@ -22,29 +22,34 @@ func (s *session) noteUsualNames() {
 	}
 }
 
-// lendsNames returns the usual names that the client lacks, if a request is a preamble, and the wanted settings with those.
-func (s *session) lendsNames(n need, want settings.Set) (_ settings.Set, names []string) {
-	if s.hasItsNames || !n.preamble && (n.first != nil || !s.txn.Begun()) {
-		return want, nil
+// lendsNames adds the usual names to the wanted settings if a request is a preamble, and reports whether it is.
+func (s *session) lendsNames(n need, want settings.Set, pins bool) (_ settings.Set, adapts bool) {
+	if pins || !s.mayLendNames() || !n.preamble && (n.first != nil || !s.txn.Begun()) {
+		return want, false
 	}
 	for name := range s.catalog.UsualNames().All() {
 		if !s.env.Knows(name) {
-			want, names = want.With(name, ""), append(names, name)
+			want = want.With(name, "")
 		}
 	}
-	return want, names
+	return want, true
 }
 
-// noteLentNames takes those, once the request has its backend.
-func (s *session) noteLentNames(names []string) {
-	if names != nil && !s.link.Conn.Suits(s.env.Settings) {
-		s.link.work.lentNames = names
+// mayLendNames is also true for a client's first transaction: when a gateway starts, all its clients ask before any has shown its names.
+func (s *session) mayLendNames() bool {
+	return !s.hasItsNames && (!s.hasBegun && s.txn.Begun() || s.catalog.UsualNames() != settings.Set{})
+}
+
+// noteLentNames follows, once the request has its backend.
+func (s *session) noteLentNames(n need) {
+	if s.hasBegun = s.hasBegun || !s.txn.Between(); n.adapts {
+		s.link.work.lentNames = slices.Collect(s.link.Conn.Fitting(s.env.Settings).Outside(s.env.Settings))
 	}
 }
 
 // isPreamble takes the first message of a request, whose statement is n.first.
 func (s *session) isPreamble(typ byte, n *need) bool {
-	if s.hasItsNames || n.first == nil || s.catalog.UsualNames() == (settings.Set{}) {
+	if n.first == nil || !s.mayLendNames() {
 		return false
 	}
 	lone, executes := true, true
@@ -52,7 +57,8 @@ func (s *session) isPreamble(typ byte, n *need) bool {
 		lone, executes = s.in.Ahead().EndsAfter(typ)
 	}
 	if !executes {
-		return lone && typ == wire.MsgParse && s.queueOfParse(n.first) == pool.PrepareAtOnce
+		blind := s.summaryOf(n.first).Plannable || classify.SetsLocally(n.first.SQL) // the Parse of a SHOW looks for its setting
+		return lone && blind && typ == wire.MsgParse && s.queueOfParse(n.first) == pool.PrepareAtOnce
 	}
 	return lone && !n.overtaken && s.txn.MayKeepLocal() && s.summaryOf(n.first).Count == 1 && classify.SetsLocally(n.first.SQL)
 }

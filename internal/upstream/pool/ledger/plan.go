@@ -74,6 +74,11 @@ func (l *Ledger) plan(r *Request, now time.Time) move {
 	if s := l.choose(r); s != nil {
 		return move{step: reuse, victim: s}
 	}
+	if r.Adapts && !l.gate.Stalled() {
+		if s := l.cheapest(func(s *Slot) bool { return s.kind == r.queue.kind && r.meetsOtherNames(s) }); s != nil {
+			return move{step: adapt, victim: s}
+		}
+	}
 	switch {
 	case !l.gate.AllowsDial(r.queue.kind == backend.Own, r.Fresh, now), l.holdsDials(g), l.yields(g, now), r.Fresh && g.holdsBack(now):
 		return move{step: stay}
@@ -122,10 +127,7 @@ func (l *Ledger) planRefused(r *Request, now time.Time) (m move, settled bool) {
 		return replace(victim), true
 	}
 	// On such a backend another client's custom setting reads as '' in place of NULL, so the caller refuses what may read one.
-	used := func(s *Slot) bool {
-		return s.group == q.group && s.kind != backend.Own && q.starts(s) && !s.conn.Suits(r.Want) && !q.leaves(s)
-	}
-	if s := l.cheapest(used); s != nil && !q.group.Limited() {
+	if s := l.cheapest(r.meetsOtherNames); s != nil && !q.group.Limited() {
 		return move{step: adapt, victim: s}, true
 	}
 	if q.group.Limited() && q.group.Has(func(s *Slot) bool { return s.state == Idle && s.kind == backend.Internal }) {
@@ -134,6 +136,12 @@ func (l *Ledger) planRefused(r *Request, now time.Time) (m move, settled bool) {
 	return move{step: stay}, q.group.Has(func(s *Slot) bool {
 		return (s.kind != backend.Own && s.Returns() || s.converts()) && (q.starts(s) || q.group.Limited())
 	})
+}
+
+// meetsOtherNames reports whether an idle backend of r's login has had a custom setting that r lacks.
+func (r *Request) meetsOtherNames(s *Slot) bool {
+	q := r.queue
+	return s.group == q.group && s.kind != backend.Own && q.starts(s) && !s.conn.Suits(r.Want) && !q.leaves(s)
 }
 
 // probeInterval is how often a login whose clients wait behind a fence asks whether it has been lifted.

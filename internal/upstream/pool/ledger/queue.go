@@ -37,6 +37,7 @@ type Request struct {
 	Want   settings.Set
 	Prefer uint32 // the process ID of a backend, or 0
 	Client uint32 // who asks, if it should get the backend that it had last while no other has had that. Or 0
+	Adapts bool   // a backend with further custom settings is better than a login
 	Urgent bool   // it goes before all that are not
 	Fresh  bool   // it wants a new login
 	Loan   Loan
