@@ -22,14 +22,16 @@ func ReadStarQuery(sql []byte, d Dialect) *StarQuery {
 		return nil
 	}
 	var q StarQuery
-	var star, from, calls, sorts bool
+	var star, calls, sorts bool
+	var in fromClause
 	for previous := c; c.tok.Kind != EOF && !c.isByte(';'); previous, c = c, c.peek() {
 		next := c.peek()
 		byPlace := sorts && c.tok.Kind == Number && previous.isAny("by", ",", "(")
 		if byPlace || c.isAny("union", "intersect", "except", "natural", "into", "returning") || c.is("distinct") && !next.is("from") {
 			return nil
 		}
-		star, from, sorts = star || c.isByte('*') && previous.isAny("select", ",", "."), from || c.is("from"), sorts || c.is("by")
+		from := in.follow(c)
+		star, sorts = star || c.isByte('*') && previous.isAny("select", ",", "."), sorts || c.is("by")
 		calls = calls || c.isByte('.') && previous.isByte(')')
 		q.end = c.tok.End
 		if !c.isName() {
@@ -60,4 +62,22 @@ func (q *StarQuery) Keeping(names []string) (head, tail string, end int) {
 		}
 	}
 	return "SELECT " + strings.Join(kept, ", ") + " FROM (", ") pgcarpool (" + strings.Join(all, ", ") + ")", q.end
+}
+
+// fromClause tells whether a token may be in one.
+type fromClause struct {
+	within bool
+	outer  []bool // the same for each bracket that is open
+}
+
+func (f *fromClause) follow(c cursor) bool {
+	switch last := len(f.outer) - 1; {
+	case c.isByte('('):
+		f.outer = append(f.outer, f.within)
+	case c.isByte(')') && last >= 0:
+		f.within, f.outer = f.outer[last], f.outer[:last]
+	case c.isAny("select", "from"):
+		f.within = c.is("from")
+	}
+	return f.within
 }
