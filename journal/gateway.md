@@ -31,3 +31,13 @@ A first statement that is sure to make the names could already have such a backe
 | **Run the preamble on a backend with the usual names, and move if the next request does not make them** | Chosen |
 
 A preamble reads no setting and stores nothing, so moving is a rollback, and a `BEGIN` with the same `SET LOCAL` elsewhere. A client does that once at most.
+
+Two more things cost logins. Each figure is of 200 clients on 32 backends, on a busy machine.
+
+| Cause | Remedy | Logins |
+|---|---|---|
+| Two gateways make different names. The one with more spoilt the other's backends, which were closed and opened again | A freed backend goes to a waiter that has just its names, past at most 16 others | From 30 a second to none |
+| At a cold start all clients ask before any has shown its names | A first transaction's preamble takes any backend sooner than open one | From 175 to 35 in all |
+
+A value that only the local role may read is fetched in one round trip, where it took three `DO` blocks.
+PostgREST's `(SELECT * FROM source)` had passed for a call of a function, whose copy is not shared. Telling them apart saved the server 13%.
