@@ -43,6 +43,7 @@ func (s *session) mayLendNames() bool {
 // noteLentNames follows, once the request has its backend.
 func (s *session) noteLentNames(n need) {
 	if s.hasBegun = s.hasBegun || !s.txn.Between(); n.adapts {
+		s.link.foreignNames = false
 		s.link.work.lentNames = slices.Collect(s.link.Conn.Fitting(s.env.Settings).Outside(s.env.Settings))
 	}
 }
