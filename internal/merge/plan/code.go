@@ -47,7 +47,7 @@ func (c *Code) Apart() bool { return c != nil && (c.Notifies || len(c.Read) > 0)
 // note takes the work of one of its functions. A time can be constant only if it is spelt out, or if a call that is folded makes it.
 func (c *Code) note(work *plain.Work) {
 	makesTime := func(call plain.Call) bool { return call.Volatility == catalog.Immutable && call.MakesTime() }
-	c.HoldsStyle = c.HoldsStyle || work.Has(plain.LocalTimes|plain.Folds) || slices.ContainsFunc(work.Calls, makesTime)
+	c.HoldsStyle = c.HoldsStyle || work.Has(plain.LocalTimes|plain.Folds|plain.ShiftsZone) || slices.ContainsFunc(work.Calls, makesTime)
 	notices := func(call plain.Call) bool { return !call.BuiltIn || warnsOfLongWords(call.Name) }
 	c.Notices = c.Notices || work.Has(plain.Notices|plain.OwnTypes) || slices.ContainsFunc(work.Calls, notices)
 }
