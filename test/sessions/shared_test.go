@@ -2,6 +2,7 @@ package sessions
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
@@ -132,5 +133,43 @@ func TestGatewayNeedsNoLoginAndNoReset(t *testing.T) {
 			}
 			return s.gauge(t, "pgcarpool_session_probes_total") == probes && s.shared(t, "guarded") > guarded+len(clients)/2
 		})
+	})
+}
+
+// One gateway makes a name that the other must never find. All their clients start at once.
+func TestTwoGatewaysShareBackendsFromAColdStart(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		const clients, rounds = 60, 20
+		s := quietStage(t, script{undisturbed: true}.server(t, install), "--max-backends=12")
+		var all sync.WaitGroup
+		start := make(chan struct{})
+		for i := range clients {
+			claim, want := "SELECT set_config('request.tenant', $1, true)", fmt.Sprintf("[%d none]", i)
+			if i%3 > 0 {
+				claim, want = claim+", set_config('request.path', 'some', true)", fmt.Sprintf("[%d some]", i)
+			}
+			c, prepare := s.proxied.Dial(t), parseMessages(t, "Q BEGIN | P claim "+claim+" | Ds claim | S")
+			serve := parseMessages(t, fmt.Sprintf("B claim %d | E | S", i))
+			all.Go(func() {
+				<-start
+				c.Do(prepare)
+				for range rounds {
+					c.Do(serve)
+					got := c.Query("SELECT current_setting('request.tenant') || ' ' || coalesce(current_setting('request.path', true), 'none')")
+					if c.Do(harness.Query("COMMIT"), harness.Query("BEGIN")); fmt.Sprint(got.Rows()) != want {
+						t.Errorf("got %v, want %s", got, want)
+					}
+				}
+				c.Query("COMMIT")
+			})
+		}
+		close(start)
+		all.Wait()
+		if logins := s.gauge(t, "pgcarpool_backend_dials_total", `outcome="opened"`); logins >= clients {
+			t.Errorf("%d clients took %d logins", clients, logins)
+		} else {
+			t.Log(logins, "logins")
+		}
 	})
 }
