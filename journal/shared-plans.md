@@ -32,7 +32,7 @@ A write in a block thus gets no subtransaction, and its rows are never held. Onl
 | An enum's labels | No | A scan of those |
 | Its role's rights and policies | Only on some releases | `current_user`, a miss in the memberships, and reads of that role and of one definer |
 | The server's settings | No | The time of the last reload |
-| Collations, text search objects, `regrole` and the like | No | None: such a text is not shared |
+| A domain's default and checks, collations, text search objects, `regrole` and the like | No | None: such a text is not shared |
 
 ## Sending a statement again
 
@@ -55,3 +55,4 @@ So the session sees one run, and none of its bookkeeping is taken back.
 - That a scan for calls and casts tells a bare statement. `SET note = 7` has neither, and a new cast changes what it stores. It takes each column's type, and so a small parser.
 - That the session could read the request again, as a first trial did. Each reply had by then been counted by the parts that decide on commits and losses.
 - That `DISCARD SEQUENCES` could simply share the client's transaction. It left an unnamed portal, which the seeded test of message orders found.
+- That the server ends a plan when a domain in it changes. An omitted column of a domain without checks leaves no trace in the plan, so a newcomer stored NULL in place of a new default. A second reader found it, with 32 further plays.

@@ -14,6 +14,7 @@ CREATE FUNCTION loud() RETURNS int LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'n';
 CREATE FUNCTION defined() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT 1';
 CREATE FUNCTION reordered() RETURNS int SET search_path = public, pg_catalog LANGUAGE sql AS 'SELECT 1';
 CREATE COLLATION own FROM "C";
+CREATE DOMAIN word AS text; CREATE TABLE worded (id int, word word);
 
 ? bare searches | SELECT "account".* FROM "account" WHERE "account"."id" = $1 ORDER BY "account"."id" DESC LIMIT $2
 ? bare -searches | SELECT "public"."account"."id" AS n FROM "public"."account" WHERE name = $1 AND NOT note LIKE 'a%' ORDER BY n;
@@ -56,3 +57,5 @@ CREATE COLLATION own FROM "C";
 ? -covered | SELECT 'app'::regrole
 ? -covered | SELECT set_config('role', 'other', true), quiet(1, 2)
 ? -covered | SELECT pg_advisory_lock(1)
+? -covered | INSERT INTO worded (id) VALUES ($1)
+? -covered | SELECT '{x}'::word[]
