@@ -48,6 +48,7 @@ If the setting is relaxed, a commit is released and the primary dies, all within
 | **The setting itself, read behind each commit** | Chosen. It is one more column in a lease's check. A flush sends a `SHOW` behind its Sync, in the same packet, and only while the node relies on a standby |
 
 A flush that loses its backend between the commit and that answer is uncertain, as it would have been some microseconds sooner. Otherwise about one failover in thirty, by estimate, would end all of a node's busy clients.
+At first any failed write was then uncertain too, since only the question might be missing. The campaign caught that: 326 rows in 40 cuts got 08007 though they had never left. The flush now counts the bytes that it has written.
 A session whose check is lost has had its result, so only that client loses the standby's word.
 
 ## What is left

@@ -20,12 +20,13 @@ const (
 // Giving up would make them uncertain, so it waits for as long as the backend's patience says.
 func (p *program) run() []ending {
 	var asked bool
+	throughSync := len(p.out)
 	p.out, asked = p.backend.conn.AskStandbyNames(p.out)
 	if sent, err := p.exchange(p.backend.patience.Commit); err != nil {
 		if err = p.backend.lose(err); asked {
 			p.doubtCommits(err)
 		}
-		p.abort(err, sent || asked) // only that question may be unsent
+		p.abort(err, sent >= throughSync)
 	} else if err := p.backend.conn.ReadStandbyNames(asked, slices.ContainsFunc(p.ended, ending.committed)); err != nil { // as if the backend had been lost a moment sooner
 		p.doubtCommits(p.backend.lose(err))
 	}
@@ -76,27 +77,30 @@ func (p *program) pause(patience time.Duration) *failure {
 	return nil
 }
 
-// exchange writes p.out, and reads until every step is answered. sent says whether all of it was written.
-func (p *program) exchange(patience time.Duration) (sent bool, err error) {
+// exchange writes p.out, and reads until every step is answered. sent is how much of it was written.
+func (p *program) exchange(patience time.Duration) (sent int, err error) {
 	conn, out := p.backend.conn, p.out
 	if p.out = out[:0]; cap(out) > keepBuffer {
 		p.out = nil
 	}
 	if err := p.backend.limit(patience); err != nil {
-		return false, err
+		return 0, err
 	}
 	if len(out) <= inlineWrite || p.answersLate() {
-		if err := conn.Write(out); err != nil {
-			return false, err
+		if sent, err = conn.Send(out); err != nil {
+			return sent, err
 		}
-		return true, p.receive()
+		return sent, p.receive()
 	}
-	written := make(chan error, 1)
-	go func() { written <- conn.Write(out) }()
+	written := make(chan int, 1)
+	go func() {
+		n, _ := conn.Send(out) // a failure ends the reading too
+		written <- n
+	}()
 	if err = p.receive(); err != nil {
 		conn.Close() // so that the write ends
 	}
-	return <-written == nil, err
+	return <-written, err
 }
 
 // answersLate reports whether nothing that could have a large answer comes before the last step that carries rows.
