@@ -47,6 +47,8 @@ A refusal is an error that a direct client does not get, so it must be rare.
 
 `carpoolbench tenancy --small`, on four busy cores for everything. With 250 tenants and the path at login, logins in 10 s fell from 1,252 to 39.
 That made the load equal to one whose tenants `SET` their path: a flush for each tenant then held both at a tenth of the direct rate or less.
+With shared flushes they made 11,400 and 13,300 requests a second. The gap is the look-up behind a backend's first use of each tenant's table.
+On twelve nodes with four backends each and three zones, times as local text, the p99 was 18 ms against 15 with one zone. Each figure is one run.
 
 ## What a second reader found
 

@@ -1,11 +1,8 @@
-"""250 tenants that each give their search_path at login insert at a fiftieth of the direct rate for most of a minute, and wait for seconds.
+"""250 tenants that each give their search_path at login inserted at a fiftieth of the direct rate for most of a minute, and waited for seconds.
 
-Each has one client and a schema with a table of the same name. The node opens over a hundred backends a second, and makes about five studies.
-Once all forms were studied, after 45 s, one longer run reached 0.4 of direct.
+Each has one client and a schema with a table of the same name. The node opened over a hundred backends a second, and made about five studies.
 
-Who meets it: plain use, with a schema for each tenant and JDBC's currentSchema or libpq's options, after each start of a node.
 Control: the same clients and tables, with the schema in the statement and no startup parameter.
-Shows by chance.
 """
 
 import collections
