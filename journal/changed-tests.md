@@ -532,3 +532,6 @@ Each row was read by a model that did not write the change.
 | `TestConsoleForgetsOnlyThePasswordThatTheNodeWasRefused` admits the present password in an outage | The old one is still refused, which is its subject |
 | The campaign's judge excuses 57P01 in a failover after a statement that passed through | **Weaker about who may be disconnected,** for any such statement since the fault began. As strict about rows. It also has a new demand: no client stays across a crash with no evidence |
 | `TestUnlikeClientsGetWhatTheyWouldAlone` first ran a block with a late reset for each role | **Weaker:** that ended all lending to blocks before the comparison began. Undone. It now allows each role a 40001 in one round, and demands that such a block leaves no row |
+| `TestClientThatCanGetNoBackendIsEndedBeforeAnythingRuns` has options that are not ASCII | The same demand, of a client that is lent no backend. One with ASCII options is now served, which a case demands. Read, not run |
+| `hang-some-of-many-busy-roles-...` is fixed, and is among the timed cases | Its play is unchanged, but **CI no longer runs it.** Two tests of the ledger cover the rules, and none the outcome. Read, not run |
+| Test nodes have `backend-affinity` off | The old tests change backends as often as before. **So few tests meet the default,** which is on |

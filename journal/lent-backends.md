@@ -55,3 +55,6 @@ On twelve nodes with four backends each and three zones, times as local text, th
 A model that did not write this played some 140 ways to reset or show a parameter, and got four wrong answers. A `RESET` in the middle of a pipeline was not completed, nor one in a portal that was executed later:
 the node tracks the portals of only a few kinds of statement, and our own test had sent each statement with its Sync. `sort_mem` is a second name of `work_mem`, which is no longer lent. And a function's `SET DateStyle = 'default'` was missed.
 It also showed that a client which got pinned on a lent backend could be refused for good, so a pin is now refused there instead.
+
+A third reader compared twelve tenants on 12 or 16 backends with direct connections, on PostgreSQL 15 to 18: 33,000 random steps of settings, resets, savepoints, roles and pipelines, with 21,000 lent leases.
+No value differed. The `source` in `pg_settings` did, both ways between `client` and `session`. Sixteen roles whose rights, memberships and logins were revoked and granted again showed no difference in 9,400 statements and 550 logins.
