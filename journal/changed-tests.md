@@ -535,3 +535,5 @@ Each row was read by a model that did not write the change.
 | `TestClientThatCanGetNoBackendIsEndedBeforeAnythingRuns` has options that are not ASCII | The same demand, of a client that is lent no backend. One with ASCII options is now served, which a case demands. Read, not run |
 | `hang-some-of-many-busy-roles-...` is fixed, and is among the timed cases | Its play is unchanged, but **CI no longer runs it.** Two tests of the ledger cover the rules, and none the outcome. Read, not run |
 | Test nodes have `backend-affinity` off | The old tests change backends as often as before. **So few tests meet the default,** which is on |
+| `TestFaultsMeetARidingRead/pause`, which is new, failed when other tests' DDL sent its convoy again, and then took the answer after `RESUME` | **Weaker:** a node that always held the read back would pass. As the reader asked, the first demand is back on a server of its own, in `TestPauseLetsARidingReadEnd` |
+| `explain` of `SELECT lower('A')` must say that it merges as a read | Follows the product. No second reader has checked this |

@@ -3,7 +3,10 @@ package operation
 import (
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/test/harness"
@@ -78,4 +81,31 @@ func TestReadsMergeOnAStandbyAndNeverMoveToAnother(t *testing.T) {
 	}
 	awaitStatus(t, proxy, "/readyz/reads", http.StatusOK)
 	harness.Eventually(t, "a read to be merged on the other", merges(replica.Dial(t)))
+}
+
+func TestUpgradesFailNoMergedRead(t *testing.T) {
+	t.Parallel()
+	cert, key := selfSigned(t)
+	s := newSite(t, "--convoy-from=0", "--tls-cert", tempFile(t, cert), "--tls-key", tempFile(t, key))
+	s.direct.Exec(t, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item SELECT generate_series(0, 99)")
+	var done atomic.Bool
+	var running sync.WaitGroup
+	defer func() { done.Store(true); running.Wait() }()
+	merged := func() float64 { return s.Metrics(t).Sum("pgcarpool_reads_total", `outcome="merged"`) }
+	for round := range 3 {
+		for i, mode := range []string{"disable", "require"} {
+			c, id := s.proxied.With("sslmode", mode).Dial(t), strconv.Itoa(2*round+i)
+			running.Go(func() {
+				for !done.Load() {
+					if got := c.Query("SELECT id FROM item WHERE id = " + id); got.Failed() || !slices.Equal(got.Rows(), []string{id}) {
+						t.Errorf("the read of %s got:\n%v", id, got)
+						done.Store(true)
+					}
+				}
+			})
+		}
+		before := merged()
+		harness.Eventually(t, "reads to be merged", func() bool { return merged() > before+100 || done.Load() })
+		s.upgrade(t)
+	}
 }

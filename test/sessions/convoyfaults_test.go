@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/faultlink"
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
@@ -107,4 +108,23 @@ func TestFaultsMeetARidingRead(t *testing.T) {
 			harness.EachVersion(t, play)
 		})
 	}
+}
+
+// On a server of its own nothing changes, so the convoy need not go again.
+func TestPauseLetsARidingReadEnd(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		h := holdRead(t, harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"autovacuum": "off"}}))
+		console := h.console(t)
+		harness.Must(t, console.Send(harness.Query("PAUSE")))
+		h.release()
+		h.expect(t, "", "277")
+		if replies := console.Receive(); replies.Failed() {
+			t.Fatalf("PAUSE got:\n%v", replies)
+		}
+		harness.Must(t, h.client.Send(harness.Query("SELECT id FROM item WHERE id = 3")))
+		harness.Eventually(t, "the next read to wait", func() bool { return h.gauge(t, "pgcarpool_backend_waiters") == 1 })
+		console.MustQuery(t, "RESUME")
+		h.expect(t, "", "3")
+	})
 }
