@@ -75,6 +75,9 @@ func (a *Account) LearnRights(rights Rights, read time.Time) {
 	if rights != a.rights && a.above.Learn(rights) {
 		a.spend(func(s *ledger.Slot) bool { return s.Dialled().Before(read) })
 	}
+	if former := a.rights.memberships; former != "" && former != rights.memberships {
+		a.regroup(read)
+	}
 	a.rights = rights
 }
 
