@@ -23,6 +23,9 @@ It then planned and stamped all of its tables again. With nine triggers among 36
 | That, and a drop whenever a table is new to a backend | Right, but a start costs a drop for each table and backend |
 | **That, and a new table joins only while the checks of those before it pass** | Chosen. It costs one round trip, and no plan |
 
+The rule for zones lists what *can* hold one, and such lists have failed here before. This one did too: a second reader found that PostgreSQL 18 folds `timestamptz '..+00' AT TIME ZONE 'IST'` under the session's zone,
+and that syntax is no call. It is now on the list, and 72 other bodies held. A list of what *cannot* would need the type of each constant.
+
 **Gains.** `carpoolbench run --form application --seed 3`, 1,000 clients, one node, PostgreSQL 18, all on four cores of a busy machine. The figure is the flush backends' CPU for a merged row, over 6 s, in one run of each.
 
 | Change | Before | After |

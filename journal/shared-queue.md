@@ -34,3 +34,21 @@ The end-to-end test did not notice when the look was broken on purpose, probably
 
 A savepoint for each table would confine a bad row, but needs a block, a round trip after each error, and a transaction ID for each.
 Cutting a batch by table was in the first trial. Batches were no longer cut once they stopped failing.
+
+## At full size
+
+An 8-core primary, three nodes and 4,000 clients, on a 32-core host that others were using: direct connections got two thirds of their usual rate. One run each, with all of the changes above, merged reads and shared plans. Every audit was clean.
+
+| Load | Thousands a second, in its 2nd, 8th and 16th second | Direct | Times direct, at the end | Target |
+|---|---|---|---|---|
+| Application, seed 41 | 2.5, 19.0, 24.5 | 16.1 | 1.5 | 2, within 2 s: **missed** |
+| Seed 42, whose busiest table does not merge | 4.2, 19.4, 23.0 | 18.7 | 1.2 | |
+| Seed 43 | 4.1, 18.8, 24.2 | 19.3 | 1.3 | |
+| Workers, seed 5 | | | 2.4 | 3.5: **missed** |
+| 250 tenants that `SET` their path, on one node | 32.6, 33.5 | 24.0 | 1.25 | 2: **missed** |
+| The same, with the path at login | 19.0, 28.0 | 24.0 | 1.2 | |
+
+**What stops it.** A statement of the application costs the server 300 µs through the nodes, and 290 to 360 directly. On four cores, leases took 70% of that, for the seventh of the statements that are transactions or meet a trigger which reads `now()`.
+Their checks and looks cost about as much as the statements. The first seconds go to 100 to 240 new backends, each of which reads its catalog and plans the node's queries.
+
+The 250 tenants cost the server 129 µs a row against 286, and leave it half idle: each client waits for a flush of 48 rows. Two thirds of that flush is the statements over arrays, each for one row. A guarded statement for one row was not built.

@@ -20,3 +20,6 @@ Each figure is of one run, on four cores of a busy machine, with PostgreSQL 18.
 
 **One study for all like tenants was not built.** A tenant costs about 4.5 ms, of which its table's facts are 2.4. A digest that shows two tables to be alike must read the same catalogs, for about 0.5.
 Like tables already share what their types and functions stand for.
+
+On an 8-core primary, in one run each, the longest wait on a new node was 0.4 s for 250 tenants, 4.4 s for 2,000, and 2.6 s for 3,000 tables. The target of 2 s is **missed** for the last two.
+On four cores they got 6 and 2.7 times the rate of passing through. Each backend keeps statements for some 750 tables, and past that prepares one for most rows.

@@ -106,6 +106,8 @@ func TestFlushKeepsNoPlanPastAChangeOfItsRoles(t *testing.T) {
 			secret, definer + "CREATE POLICY p ON secret TO pg_database_owner USING (true);" + strings.Replace(inDatabase, "ROLE", "{staff}", 1),
 			strings.Replace(inDatabase, "ROLE", "CURRENT_USER", 1),
 		},
+		"a domain's default":  {"INSERT INTO sized DEFAULT VALUES", "CREATE DOMAIN size AS int; CREATE TABLE sized (s size CHECK (s < 0)); GRANT ALL ON sized TO PUBLIC", "ALTER DOMAIN size SET DEFAULT 1"},
+		"an element's check":  {"n := weigh(NULL, '{1}')", "CREATE DOMAIN size AS int; CREATE FUNCTION weigh(state[], size[]) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'", "ALTER DOMAIN size ADD CHECK (false)"},
 		"an argument's label": {"n := weigh('{active}')", "", "ALTER TYPE state RENAME VALUE 'active' TO 'old'"},
 	}, func(t *testing.T, c change) {
 		t.Parallel()
