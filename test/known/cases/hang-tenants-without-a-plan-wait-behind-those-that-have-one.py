@@ -1,4 +1,4 @@
-"""When 2,000 tenants that each SET search_path begin to insert, most wait for over 10 s, while the few whose forms have a plan get nearly all answers.
+"""When 2,000 tenants that each SET search_path begin to insert, the last wait for several seconds, since each table needs a study of its own.
 
 Who meets it: plain use, with a schema for each tenant, after each start or upgrade of a node under load.
 Control: no-merge is *, so that all pass through, and take turns.
@@ -12,7 +12,7 @@ import time
 
 from rig import CONTROL, Query, expect, main
 
-TENANTS, SECONDS, PATIENCE = 2000, 20, 10
+TENANTS, SECONDS, PATIENCE = 2000, 20, 2
 COUNTERS = ("pgcarpool_studies_total", "pgcarpool_backend_dials_total", "pgcarpool_inserts_total", "pgcarpool_flushes_total")
 
 

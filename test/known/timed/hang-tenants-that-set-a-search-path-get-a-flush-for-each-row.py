@@ -1,10 +1,9 @@
-"""250 tenants that each SET search_path, and insert into a table of the same name, get far under half of the direct rate.
+"""250 tenants that each SET search_path, and insert into a table of the same name, got far under half of the direct rate.
 
-Every flush has one row. With the schema in the statement, the same rows share commits and match the direct rate.
+Every flush had one row.
 
 Who meets it: plain use, with a schema for each tenant, as by django-tenants, Apartment or Hibernate.
 Control: the same clients and tables, with the schema in the statement and no SET.
-Shows by chance.
 """
 
 import collections
