@@ -53,6 +53,8 @@ A session whose check is lost has had its result, so only that client loses the 
 
 ## What is left
 
-A client that only reads can see a direct client's commit that never waited for the standby, because of a low `synchronous_commit` or a cancel. No backend shows that of another's commit.
+A client that only reads can see another's commit that never waited for the standby, because of a low `synchronous_commit` or a cancel. No backend shows that of another's commit.
+I had taken this for a matter of direct clients, and of half a second. A model that read it showed both wrong: a client of the node does it too while its barrier waits, and a stalled standby counted for as long as it stayed attached.
+Now a node's own such commits end the quorum, and a standby must have what a check saw half a second before. That leaves the last second's commits from elsewhere, and the node's own if it never got their reply.
 Two more ways have no case: a second standby with the same name that attaches and answers within the last half second, and the microseconds between two processes' SIGHUP.
 Either of the two exact options would close all three, by ending some clients in each synchronous failover that has lost nothing.

@@ -98,7 +98,10 @@ func (l *link) noteError(o *relay.Op) {
 // transactions has passed. The client's backend may be busy.
 func (s *session) secure(checked bool) error {
 	l := s.link
-	if l.risk(checked).NeedsBarrier() {
+	if risk := l.risk(checked); risk.NeedsBarrier() {
+		if risk.Outruns() {
+			l.Conn.NoteStray()
+		}
 		if err := s.awaitBarrier(checked); err != nil {
 			l.work.commits.Interrupted = true // so that the loss is uncertain
 			return l.Lose(err)

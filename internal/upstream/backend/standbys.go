@@ -15,8 +15,11 @@ const StandbyNamesSQL = "pg_catalog.current_setting('synchronous_standby_names')
 // RelyOn takes the setting by which a health check has found that all commits wait for certain standbys, or nil.
 func (d *Dialer) RelyOn(names *string) { d.commits.relied.Store(names) }
 
-// Strays counts the commits that may have gone by another setting.
+// Strays counts the commits that may have gone by another setting, or by none.
 func (d *Dialer) Strays() uint64 { return d.commits.strays.Load() }
+
+// NoteStray takes a commit that others can see, and that has not waited for the standby.
+func (c *Conn) NoteStray() { c.commits.strays.Add(1) }
 
 // NoteStandbyNames takes the setting, as read behind a transaction whose client has yet to be answered.
 func (c *Conn) NoteStandbyNames(names string) {

@@ -259,6 +259,7 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 		h.advance(&u.memory.Position, now, row[2] == "t" && row[3] != h.snapshot)
 		h.pass(milestone{now.LSN, moment, seal}, row[3])
 		h.senders, h.quorum = senders.all, h.quorum.follow(senders, strays, now.LSN)
+		h.quorum.demand(h.latest.lsn, began)
 	}
 	return q.err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -89,15 +90,25 @@ func (s senders) reliable() *string {
 type quorum struct {
 	senders
 	strays, past uint64
+	owed         uint64 // see demand
+	owedAt       time.Time
 }
 
 // follow takes what a check has read, in that order. Any change begins another quorum.
 func (q quorum) follow(s senders, strays, flushed uint64) quorum {
-	now := quorum{senders{s.setting, s.members()}, strays, flushed}
+	now := quorum{senders{s.setting, s.members()}, strays, flushed, q.owed, q.owedAt}
 	if now.setting == q.setting && strays == q.strays && slices.EqualFunc(now.all, q.all, func(a, b sender) bool { return a.pid == b.pid }) {
 		now.past = q.past
 	}
 	return now
+}
+
+// demand takes the log that a check has found behind the latest commit. A member must have that half a second later, since
+// anybody's commit may have been seen without waiting for it. So one that stalls counts no longer, until it has caught up.
+func (q *quorum) demand(lsn uint64, now time.Time) {
+	if now.Sub(q.owedAt) >= CheckInterval*4/5 {
+		q.past, q.owed, q.owedAt = max(q.past, q.owed), lsn, now
+	}
 }
 
 // spare returns how many of the named standbys a commit may have missed.
