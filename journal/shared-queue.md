@@ -35,6 +35,15 @@ The end-to-end test did not notice when the look was broken on purpose, probably
 A savepoint for each table would confine a bad row, but needs a block, a round trip after each error, and a transaction ID for each.
 Cutting a batch by table was in the first trial. Batches were no longer cut once they stopped failing.
 
+## All together
+
+Seed 44 from its 10th to its 16th second, on the four busy cores, with the two builds in turns. The new one also has merged reads, shared plans and one flush for all zones.
+
+| | Statements a second | The server's µs for each | p99, ms |
+|---|---|---|---|
+| 66b5a6c3 | 2,355; 2,337; 2,764 | 1,271; 1,190; 1,051 | 2,191; 2,556; 1,858 |
+| New | 7,834; 8,562; 8,534 | 270; 247; 252 | 705; 623; 636 |
+
 ## At full size
 
 An 8-core primary, three nodes and 4,000 clients, on a 32-core host that others were using: direct connections got two thirds of their usual rate. One run each, with all of the changes above, merged reads and shared plans. Every audit was clean.
