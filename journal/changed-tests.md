@@ -536,4 +536,6 @@ Each row was read by a model that did not write the change.
 | `hang-some-of-many-busy-roles-...` is fixed, and is among the timed cases | Its play is unchanged, but **CI no longer runs it.** Two tests of the ledger cover the rules, and none the outcome. Read, not run |
 | Test nodes have `backend-affinity` off | The old tests change backends as often as before. **So few tests meet the default,** which is on |
 | `TestFaultsMeetARidingRead/pause`, which is new, failed when other tests' DDL sent its convoy again, and then took the answer after `RESUME` | **Weaker:** a node that always held the read back would pass. As the reader asked, the first demand is back on a server of its own, in `TestPauseLetsARidingReadEnd` |
-| `explain` of `SELECT lower('A')` must say that it merges as a read | Follows the product. No second reader has checked this |
+| `explain` of `SELECT lower('A')` must say that it merges as a read | Follows the product, and is as strict |
+| `hang-tenants-with-a-search-path-at-login-...` is fixed, and is among the timed cases | Its play is unchanged, but **CI no longer runs it.** `TestLentBackendsAnswerAsDirectOnes` counts the logins that caused it. Read, not run |
+| `TestFloodLeavesAQuietQueueItsLatency`, which is new, has a quiet queue of 200 rows/s in place of 500 | **Weaker,** in step with the product: a queue of 500 rows/s is no longer spared the flood's wait. Read, not run |

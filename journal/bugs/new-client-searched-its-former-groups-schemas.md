@@ -13,4 +13,4 @@ A direct session from before the change is as stale, and a new one never is.
 
 **Rejected on paper.** Setting the path again at each lease costs a statement for ever, on three paths. Doing so with each mark leaves a window.
 
-**What remains,** by reading. A node whose role may not read `pg_auth_members` sees no change.
+A node whose role may not read `pg_auth_members` sees no change, so it renews the paths after each login.

@@ -77,6 +77,8 @@ func (a *Account) LearnRights(rights Rights, read time.Time) {
 	}
 	if former := a.rights.memberships; former != "" && former != rights.memberships {
 		a.regroup(read)
+	} else if rights.memberships == "" { // they are withheld, so each login has a trial
+		a.doubtPaths()
 	}
 	a.rights = rights
 }

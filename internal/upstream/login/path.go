@@ -17,6 +17,10 @@ const renewPathSQL = "SELECT pg_catalog.set_config('search_path', pg_catalog.cur
 func (a *Account) regroup(before time.Time) {
 	a.changes++ // so that a return to the former groups gets a trial too
 	a.spend(func(s *ledger.Slot) bool { return s.Conn() == nil && s.Dialled().Before(before) })
+	a.doubtPaths()
+}
+
+func (a *Account) doubtPaths() {
 	for _, s := range a.group.Slots() {
 		if conn := s.Conn(); conn != nil && !conn.MayBeAtLeast(17) {
 			conn.StalePath.Store(true)

@@ -13,10 +13,7 @@ CHANGES = ("REVOKE USAGE ON SCHEMA app FROM staff", "GRANT USAGE ON SCHEMA app T
 STATEMENTS = "INSERT INTO t DEFAULT VALUES RETURNING v", "SELECT v FROM t LIMIT 1", "BEGIN; INSERT INTO t DEFAULT VALUES RETURNING v; COMMIT"
 
 
-def case(site):
-    server = site.postgres(fsync="off")
-    server.sql(SCHEMA)
-    node = site.proxy(server, "--convoy-from", "0")
+def play(server, node):
     crowd = [node.wire("app") for _ in range(10)]
     pinned, listener, writer = (node.wire("app") for _ in range(3))  # who must all outlast the changes
     pinned.must("CREATE TEMP TABLE kept ()"), listener.must("LISTEN news"), writer.must("BEGIN; INSERT INTO t VALUES ('open')")
@@ -30,6 +27,14 @@ def case(site):
             same(direct.query(sql).gist, proxied.query(sql).gist, f"after {change}, {sql}")
     pinned.must("TABLE kept"), writer.must("NOTIFY news; COMMIT")
     same([("news", "")], listener.read("A").notifications)
+
+
+def case(site):
+    server = site.postgres(fsync="off")
+    server.sql(SCHEMA, "CREATE ROLE proxy LOGIN")
+    play(server, site.proxy(server, "--convoy-from", "0"))
+    server.sql("REVOKE SELECT ON pg_auth_members FROM PUBLIC")
+    play(server, site.proxy(server.url("proxy"), "--convoy-from", "0", "--hba-file", site.write("hba", "host all all all trust\n")))
 
 
 main(case)
