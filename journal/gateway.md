@@ -41,3 +41,16 @@ Two more things cost logins. Each figure is of 200 clients on 32 backends, on a 
 
 A value that only the local role may read is fetched in one round trip, where it took three `DO` blocks.
 PostgREST's `(SELECT * FROM source)` had passed for a call of a function, whose copy is not shared. Telling them apart saved the server 13%.
+
+## What it gained
+
+`carpoolbench apps gateway --seeds 11 --processes 1 --clients 200`, three rounds of 2 s on PostgreSQL 18. All shared four cores of a very busy machine, so trust the CPU more than the rates.
+
+| | Requests a second | CPU in µs: server | Proxy |
+|---|---|---|---|
+| Before | 42 to 46 | 24,300 to 25,000 | 5,300 to 5,600 |
+| After | 2,230 to 2,530 | 560 to 660 | 320 to 390 |
+| PgBouncer | 1,970 to 2,380 | 430 to 560 | 150 to 170 |
+
+With a core of its own for the proxy, which is then the limit, earlier single runs gave 0.4 to 0.55 of PgBouncer. So **the target of 0.8 is not shown**, and no quiet machine has run this load.
+Half of the node's time is its sends. The server's extra time is the look and the check.

@@ -56,3 +56,24 @@ So the session sees one run, and none of its bookkeeping is taken back.
 - That the session could read the request again, as a first trial did. Each reply had by then been counted by the parts that decide on commits and losses.
 - That `DISCARD SEQUENCES` could simply share the client's transaction. It left an unnamed portal, which the seeded test of message orders found.
 - That the server ends a plan when a domain in it changes. An omitted column of a domain without checks leaves no trace in the plan, so a newcomer stored NULL in place of a new default. A second reader found it, with 32 further plays.
+
+## What it gained
+
+`carpoolbench pgbench --processes 1 --clients 200 --scale 10`, two rounds of 2 s on four cores of a very busy machine. CPU in µs for a transaction, the server's and then the proxy's.
+"After" has other work too, such as [affinity](affinity.md). [The gateway](gateway.md) has its own figures.
+
+| Load | Before | After | PgBouncer | Target over PgBouncer |
+|---|---|---|---|---|
+| `call` | 435 to 618, 121 to 171 | 309 to 320, 114 to 123 | 122 to 242, 36 to 41 | 0.8: **missed**, at 0.44 |
+| `insert` | 209 to 231, 155 to 169 | 185 to 227, 140 to 170 | 139 to 189, 73 to 87 | 0.9: not shown |
+| `tpcb` | 860 to 1,021, 453 to 535 | 913 to 939, 469 to 489 | 674 to 1,221, 178 to 418 | 0.9: not shown |
+
+The last two use the simple protocol, which has no statement to share, and did not measurably change. Their rates drifted too much to compare.
+
+## What is left
+
+- **A cheaper lease was not built.** A call now pays for a look and a check, which ask in part the same and could be one statement. The node's CPU is two to three times PgBouncer's.
+- **Many tables beside DDL** (`carpoolbench tenancy --small ddl`) get 0.02 of direct before, and 0.03 to 0.05 after. Without the DDL it is 0.11, and still rising after 8 s. It was not profiled. `far` got 0.54 of PgBouncer in one run.
+- Two migrations within one statement, of which the first gives a table code or a domain and the second changes that, are covered by no proof.
+- A bare statement's copy outlives the loss of `USAGE` on its schema through a membership until the backend's next check, as a direct session's plan does for good. Rights on the table are tested at each run.
+- The model in `residue` plays no borrowing. Only comparisons with direct connections test that.
