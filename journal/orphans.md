@@ -50,3 +50,8 @@ I had expected pgbench to pass under an ordinary role. But its clients nearly al
 Clearing a session when its transaction changes would let pgbench pass, and the procedure too. So it fails closed, and the hint names the right that helps.
 So under an ordinary role, a stranger's transaction that is older than the node fails `PAUSE` again, as it once did by a bug. It now does so with a clear error, and not after an upgrade.
 A statement that began after the node's start costs nothing, and `orphan-wait=0` says that there was no predecessor.
+
+## What is left
+
+A model that read this found that an orphan *can* wait for its client: when the killed node's last packets are late, and the end of the connection is behind them. The backend is idle at the first look, and commits when they come.
+That is the open case `wrong-killed-nodes-late-packets-commit-in-a-pause`. Suspecting idle sessions would fail every pause beside a direct client's pool, so a fix needs a mark that tells a node's backends from others.

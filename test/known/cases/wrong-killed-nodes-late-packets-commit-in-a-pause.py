@@ -1,0 +1,37 @@
+"""A node's last packets are late, as after their loss, and it is killed. Its backend is idle meanwhile, so the next node's PAUSE returns.
+Then the packets arrive, and a row is stored. It was never confirmed, and a killed direct client's is stored too.
+
+Control: the packets are lost for good.
+"""
+
+import threading
+
+from rig import CONTROL, Query, expect, main, until
+
+
+def case(site):
+    server = site.postgres()
+    server.sql("CREATE TABLE t (v int)")
+    link = site.relay(server)
+    node = site.proxy(link)
+    client, held, arrive = node.wire(), threading.Event(), threading.Event()
+    client.must("BEGIN; INSERT INTO t VALUES (1)")
+    site.defer(arrive.set)
+
+    def inspect(direction, data):
+        if direction == "up" and b"COMMIT" in data:
+            held.set()
+            arrive.wait()
+            return not CONTROL
+        return True
+
+    link.inspect, link._break = inspect, lambda *_: None  # the end of the connection comes behind its data
+    client.send(Query("COMMIT"))
+    assert held.wait(60)
+    node.process.kill(), node.process.wait()
+    paused = site.proxy(server, "--pause-timeout", "1s").wire(database="pgcarpool").query("PAUSE", timeout=60)
+    arrive.set()
+    expect(not paused.ok or not until(lambda: server.sql("TABLE t"), 3), "a row was stored after PAUSE had returned")
+
+
+main(case)
