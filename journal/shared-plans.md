@@ -73,7 +73,7 @@ The last two use the simple protocol, which has no statement to share, and did n
 ## What is left
 
 - **A cheaper lease was not built.** A call now pays for a look and a check, which ask in part the same and could be one statement. The node's CPU is two to three times PgBouncer's.
-- **Many tables beside DDL** (`carpoolbench tenancy --small ddl`) get 0.02 of direct before, and 0.03 to 0.05 after. Without the DDL it is 0.11, and still rising after 8 s. It was not profiled. `far` got 0.54 of PgBouncer in one run.
+- **Many tables beside DDL** (`carpoolbench tenancy --small ddl`) get 0.02 of direct before, and 0.03 to 0.05 after. Without the DDL it is 0.11, and still rising after 8 s. By the server's log, each transaction there paid for a catalog read, a probe of sequences in a `DO` block, and a sweep's probes, since its table's proof was new or stale. `far` got 0.54 of PgBouncer in one run.
 - Two migrations within one statement, of which the first gives a table code or a domain and the second changes that, are covered by no proof.
 - A bare statement's copy outlives the loss of `USAGE` on its schema through a membership until the backend's next check, as a direct session's plan does for good. Rights on the table are tested at each run.
 - The model in `residue` plays no borrowing. Only comparisons with direct connections test that.
