@@ -50,6 +50,9 @@ That made the load equal to one whose tenants `SET` their path: a flush for each
 With shared flushes they made 11,400 and 13,300 requests a second. The gap is the look-up behind a backend's first use of each tenant's table.
 On twelve nodes with four backends each and three zones, times as local text, the p99 was 18 ms against 15 with one zone. Each figure is one run.
 
+**Missed:** 100 nodes with four backends each and three zones. On a quiet 32-core machine, 13 to 17 s after a cold start, their p99 was 1.6 to 3.2 s against 81 to 105 ms with one zone, after about eight more logins on each node.
+48 nodes were within 1.05 times. Not yet tried: to lend from the first eviction where there is no room for one backend for each set.
+
 ## What a second reader found
 
 A model that did not write this played some 140 ways to reset or show a parameter, and got four wrong answers. A `RESET` in the middle of a pipeline was not completed, nor one in a portal that was executed later:

@@ -22,6 +22,10 @@ But the collapse was the scheduler's. A request that had waited 3 s could evict 
 The p99 was 5.6 s, and PgBouncer's 8.6. An insert that may meet a conflict still merges, since only so does it keep its time of arrival.
 With 1,000 roles on those 32 backends the rate was 2,900 against 4,100, and the p99 16 s against 35: we spend more of the server on the turns of those who wait.
 
+The first form had a fixed turn, and passed inserts through for up to seven clients. An old test of 20 roles with five clients each on 4 and 8 backends then found no row merged, and with merging it took over 30 s in place of 10.
+So only roles with up to three clients pass through, a turn shrinks to 100 ms for a request that has waited a second, and under 16 backends there is none.
+With the first two of those, 250 roles made 3,509 requests a second beside PgBouncer's 2,959, and the longest wait fell from 9.2 s to 6.3.
+
 ## What failed
 
 50 roles with ten clients each need about 100 backends, one for flushes and one for the rest. They ran at 8,800 to 9,500 a second, and PgBouncer at 10,900 to 14,200, where some of its clients got no answer for the whole run.

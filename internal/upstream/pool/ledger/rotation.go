@@ -15,6 +15,12 @@ const (
 	// A backend that is in use is not taken before it has repaid its login. One that has been idle for so long is not in use.
 	repaidAfter, inUseFor = 500 * time.Millisecond, 50 * time.Millisecond
 
+	// Among very many logins such turns would add up to a long wait. So for a request that has waited so long, they are short.
+	shortTurnsAfter, shortTurn = time.Second, 100 * time.Millisecond
+
+	// With fewer backends all are needed for the logins of those who wait.
+	sizeForTurns = 16
+
 	// rotatesFor outlasts a moment in which nobody waits.
 	rotatesFor = 5 * time.Second
 
@@ -39,11 +45,14 @@ func (b *budget) mayEvict(c Class, waited time.Duration) bool {
 	return b.evicting[c] < min(few*(1+int(waited/hurryAfter)), max(2*few, b.size/2))
 }
 
-// repays reports whether an idle backend is still owed its turn. One that keeps the plans of look-ups serves all logins.
-func (l *Ledger) repays(s *Slot, now time.Time) bool {
-	idle := now.Sub(s.since)
+// repays reports whether an idle backend is still owed its turn, beside a request that has waited for some time. One that keeps the plans of look-ups serves all logins.
+func (l *Ledger) repays(s *Slot, waited time.Duration, now time.Time) bool {
+	idle, turn := now.Sub(s.since), repaidAfter
+	if waited >= shortTurnsAfter {
+		turn = shortTurn
+	}
 	reads := s.kind == backend.Internal && s.keeper && idle < coldAfter
-	return l.Rotates() && (reads || s.kind.ServesClients() && idle < inUseFor && now.Sub(s.warmed) < repaidAfter)
+	return l.Rotates() && l.budget.size >= sizeForTurns && (reads || s.kind.ServesClients() && idle < inUseFor && now.Sub(s.warmed) < turn)
 }
 
 // awaitsTurn returns a quick test of whether a request can only wait. Hundreds do, and planning for each would cost every lease a millisecond.
@@ -51,15 +60,19 @@ func (l *Ledger) awaitsTurn(now time.Time) func(*Request) bool {
 	if !l.Rotates() || len(l.slots) < l.budget.places() || l.full.refusal != nil {
 		return nil
 	}
-	anyVictim := slices.ContainsFunc(l.slots, func(s *Slot) bool { return s.state == Idle && s.kind != backend.Own && !l.repays(s, now) })
+	hasVictim := func(waited time.Duration) bool {
+		return slices.ContainsFunc(l.slots, func(s *Slot) bool { return s.state == Idle && s.kind != backend.Own && !l.repays(s, waited, now) })
+	}
+	forAny, forLate := hasVictim(0), hasVictim(shortTurnsAfter)
 	return func(r *Request) bool {
-		q := r.queue
-		return len(q.group.slots) == 0 && q.kind.ServesClients() && q.group.refusal == nil && (!anyVictim || !l.budget.mayEvict(q.class, now.Sub(r.arrived)))
+		q, waited := r.queue, now.Sub(r.arrived)
+		anyVictim := forAny || forLate && waited >= shortTurnsAfter
+		return len(q.group.slots) == 0 && q.kind.ServesClients() && q.group.refusal == nil && (!anyVictim || !l.budget.mayEvict(q.class, waited))
 	}
 }
 
 // fewClients are too few for their rows to meet in a flush.
-const fewClients = 8
+const fewClients = 4
 
 // Unmerged reports whether a login's inserts should pass through, since a study and a backend for flushes would cost more than its turn gains.
 func (l *Ledger) Unmerged(g *Group) bool {

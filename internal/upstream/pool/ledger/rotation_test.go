@@ -39,4 +39,10 @@ func TestBackendInUseStaysUntilItHasRepaidItsLogin(t *testing.T) {
 	c.expect(t, start.Add(repaidAfter/2+inUseFor), r, open)
 	usedAt(start.Add(repaidAfter))
 	c.expect(t, start.Add(repaidAfter), r, open)
+
+	late := start.Add(shortTurnsAfter)
+	for _, s := range c.slots {
+		s.warmed, s.since = late.Add(-shortTurn), late
+	}
+	c.expect(t, late, r, open)
 }

@@ -31,7 +31,7 @@ func (l *Ledger) hasHadTurn(r *Request, now time.Time) func(*Slot) bool {
 	}
 	held := l.loginsAreSlow(now) && slices.ContainsFunc(l.slots, young)
 	return func(s *Slot) bool {
-		return (!s.kind.ServesClients() || !held && !young(s)) && (!l.repays(s, now) || r.mayConvert(s))
+		return (!s.kind.ServesClients() || !held && !young(s)) && (!l.repays(s, now.Sub(r.arrived), now) || r.mayConvert(s))
 	}
 }
 
