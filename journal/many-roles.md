@@ -23,8 +23,9 @@ The p99 was 5.6 s, and PgBouncer's 8.6. An insert that may meet a conflict still
 With 1,000 roles on those 32 backends the rate was 2,900 against 4,100, and the p99 16 s against 35: we spend more of the server on the turns of those who wait.
 
 The first form had a fixed turn, and passed inserts through for up to seven clients. An old test of 20 roles with five clients each on 4 and 8 backends then found no row merged, and with merging it took over 30 s in place of 10.
-So only roles with up to three clients pass through, a turn shrinks to 100 ms for a request that has waited a second, and under 16 backends there is none.
-With the first two of those, 250 roles made 3,509 requests a second beside PgBouncer's 2,959, and the longest wait fell from 9.2 s to 6.3.
+So only roles with up to three clients pass through, and a turn shrinks to 100 ms for a request that has waited a second. 250 roles then made 3,509 requests a second beside PgBouncer's 2,959, and the longest wait fell from 9.2 s to 6.3.
+We had blamed the length of the turns for that test's time, and were wrong: with none it still took over 30 s. It is back at 10 with all of these rules off under 16 backends, but for the bound on logins at once.
+The likely cause is the one reader of definitions, which cannot keep a backend there.
 
 ## What failed
 

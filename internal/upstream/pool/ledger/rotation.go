@@ -18,7 +18,7 @@ const (
 	// Among very many logins such turns would add up to a long wait. So for a request that has waited so long, they are short.
 	shortTurnsAfter, shortTurn = time.Second, 100 * time.Millisecond
 
-	// With fewer backends all are needed for the logins of those who wait.
+	// A smaller pool has no backend to spare for a turn, or for reading definitions.
 	sizeForTurns = 16
 
 	// rotatesFor outlasts a moment in which nobody waits.
@@ -33,7 +33,7 @@ func (l *Ledger) Rotates() bool { return l.rotating.After(l.now) }
 
 // noteEviction takes a login that takes over a backend. Most need two.
 func (l *Ledger) noteEviction(g *Group, victim *Slot) {
-	if victim.group != g && 2*l.budget.logins > l.budget.forClients() && l.now.Sub(victim.since) < rotatesFor {
+	if l.budget.size >= sizeForTurns && victim.group != g && 2*l.budget.logins > l.budget.forClients() && l.now.Sub(victim.since) < rotatesFor {
 		l.rotating = l.now.Add(rotatesFor)
 	}
 }
@@ -52,7 +52,7 @@ func (l *Ledger) repays(s *Slot, waited time.Duration, now time.Time) bool {
 		turn = shortTurn
 	}
 	reads := s.kind == backend.Internal && s.keeper && idle < coldAfter
-	return l.Rotates() && l.budget.size >= sizeForTurns && (reads || s.kind.ServesClients() && idle < inUseFor && now.Sub(s.warmed) < turn)
+	return l.Rotates() && (reads || s.kind.ServesClients() && idle < inUseFor && now.Sub(s.warmed) < turn)
 }
 
 // awaitsTurn returns a quick test of whether a request can only wait. Hundreds do, and planning for each would cost every lease a millisecond.
