@@ -64,6 +64,7 @@ type template struct {
 // verdict is what a study has found. It never changes.
 type verdict struct {
 	born, lifetime time.Duration
+	server         string        // when that had started. Its table's check passes on no other
 	refusal        *plan.Refusal // if this is not set, the rest is
 
 	*planned
@@ -177,7 +178,7 @@ func (e *Engine) decide(t *template, s *study) *verdict {
 	for pause := retryPause; ; pause = min(2*pause, maxRetryPause) {
 		v, asked := &verdict{born: e.now(), lifetime: lifetime}, false
 		err := e.studies.run(e, t, s, func(b *flush.Backend) (err error) {
-			asked = true
+			asked, v.server = true, b.Started()
 			in, old, since := t.key.scope.Value(), t.verdict.Load(), batch.Never
 			if pause == retryPause {
 				since = old.outdatedAt(e)

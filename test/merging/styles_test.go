@@ -82,3 +82,35 @@ func TestTenantsOfOneTableNameShareACommit(t *testing.T) {
 		}
 	}, fewBackends...)
 }
+
+func TestLocalTimesOfAllZonesAreCopiedTogether(t *testing.T) {
+	eachStage(t, []string{"CREATE TABLE t (at timestamptz)"}, func(t *testing.T, s *stage) {
+		const clients, summer, twice = 60, "2025-07-01 12:00:00.5", "2025-11-02 01:30:00" // the last is in the hour that Los Angeles repeats
+		c := &crowd{s: s}
+		for _, zone := range zones {
+			c.clients = append(c.clients, s.crowd(s.proxied().With("TimeZone", zone), clients/len(zones)).clients...)
+		}
+		for local, copies := range map[string]int{summer: clients, twice: clients - clients/len(zones)} {
+			insert := func(int) harness.Step {
+				return harness.Query("INSERT INTO t (at) VALUES ('" + local + "') RETURNING at")
+			}
+			var want []harness.Transcript
+			for _, zone := range zones {
+				want = append(want, s.direct.With("TimeZone", zone).Dial(t).Do(insert(0)))
+			}
+			c.warm(insert)
+			harness.Eventually(t, "rows of all zones to be copied", func() bool {
+				before := s.metrics()
+				for _, e := range c.abreast(insert) {
+					if own := want[e.client*len(zones)/clients]; !slices.Equal(e.replies, own) {
+						t.Fatalf("got %v, want %v", e.replies, own)
+					}
+				}
+				return int(s.metrics().Since(before).Sum("pgcarpool_flushed_rows_total", `encoding="copy"`)) == copies
+			})
+		}
+		if instants := s.count("SELECT count(DISTINCT at) FROM t"); instants != 2*len(zones) {
+			t.Errorf("two times of %d zones were stored as %d", len(zones), instants)
+		}
+	}, fewBackends...)
+}

@@ -31,7 +31,7 @@ func (r *Row) writeEchoes() bool {
 			r.Echoes = wire.AppendValue(r.Echoes, nil)
 			continue
 		}
-		out, ok := column.Echo.AppendEcho(appendInt32(r.Echoes, 0), cell, r.Form.formats[i], r.Style.isUTC())
+		out, ok := column.Echo.AppendEcho(appendInt32(r.Echoes, 0), cell, r.Form.formats[i], r.Zone)
 		if !ok {
 			return false
 		}

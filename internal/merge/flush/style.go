@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 )
 
@@ -58,7 +59,8 @@ func (s Style) value(name string) string {
 
 func (s Style) zone() string { return s.value("TimeZone") }
 
-func (s Style) isUTC() bool { return s.zone() == "UTC" || s.zone() == "Etc/UTC" }
+// Zone returns its zone, with no offsets.
+func (s Style) Zone() value.Zone { return value.Zone{Name: s.zone()} }
 
 func (s Style) compare(other Style) int {
 	for i := 0; s != other && i < len(styleNames); i++ {

@@ -26,8 +26,7 @@ type Column struct {
 
 // AppendEcho appends what RETURNING would give for a cell that the column has accepted, and that is not NULL.
 // It reports false unless it is certain: the server may round, pad or cut a value, and write it in many ways.
-// utc says that the client's TimeZone is that.
-func (c *Column) AppendEcho(dst []byte, cell Cell, format wire.Format, utc bool) ([]byte, bool) {
+func (c *Column) AppendEcho(dst []byte, cell Cell, format wire.Format, zone Zone) ([]byte, bool) {
 	v := cell.Bytes
 	switch {
 	case (cell.Format == wire.Text) != (c.Carrier() == AsText):
@@ -37,7 +36,7 @@ func (c *Column) AppendEcho(dst []byte, cell Cell, format wire.Format, utc bool)
 	case c.OID == pgtype.VarcharOID:
 		return append(dst, v...), c.Modifier < 0 || utf8.RuneCount(v) <= int(c.Modifier-modifierBase)
 	case c.OID == pgtype.TimestampOID, c.OID == pgtype.TimestamptzOID:
-		return c.appendStoredTime(dst, v, format, utc)
+		return c.appendStoredTime(dst, v, format, zone)
 	case c.Modifier >= 0:
 		return dst, false
 	case c.Labels != nil:
@@ -95,7 +94,7 @@ func appendShortFloat(dst []byte, f float64) ([]byte, bool) {
 	return out, len(out)-len(dst) <= exactDigits
 }
 
-func (c *Column) appendStoredTime(dst, v []byte, format wire.Format, utc bool) ([]byte, bool) {
+func (c *Column) appendStoredTime(dst, v []byte, format wire.Format, zone Zone) ([]byte, bool) {
 	const allDecimals = 6
 	if len(v) != 8 {
 		return dst, false
@@ -107,11 +106,15 @@ func (c *Column) appendStoredTime(dst, v []byte, format wire.Format, utc bool) (
 	case format == wire.Binary:
 		return append(dst, v...), true
 	}
-	dst, ok := appendISO(dst, time.Unix(serverEpoch+micros/1e6, micros%1e6*1e3), TimestampLayout)
-	if c.OID == pgtype.TimestamptzOID {
-		return append(dst, "+00"...), ok && utc
+	at := time.Unix(serverEpoch+micros/1e6, micros%1e6*1e3)
+	if c.OID == pgtype.TimestampOID {
+		return appendISO(dst, at, TimestampLayout)
+	} else if year := at.UTC().Year(); year < 1 || year > 9999 {
+		return dst, false
 	}
-	return dst, ok
+	offset, known := zone.offset(micros, false)
+	dst, ok := appendISO(dst, at.Add(time.Duration(offset)*time.Second), TimestampLayout)
+	return AppendOffset(dst, offset), ok && known
 }
 
 // TimestampLayout writes a timestamp as DateStyle ISO does.

@@ -43,7 +43,7 @@ func TestServerReturnsTheEcho(t *testing.T) {
 					want := conn.PgConn().ExecParams(t.Context(), "INSERT INTO t VALUES ($1) RETURNING v, v", [][]byte{v}, nil, []int16{in}, []int16{wire.Text, wire.Binary}).Read()
 					cell, encoded := codec.Encode(v, in, new([]byte))
 					for out := wire.Text; encoded && out <= wire.Binary; out++ {
-						if got, ok := c.AppendEcho([]byte("x"), cell, out, true); ok && want.Err == nil {
+						if got, ok := c.AppendEcho([]byte("x"), cell, out, Zone{Name: "UTC"}); ok && want.Err == nil {
 							if echoed++; !bytes.Equal(got[1:], want.Rows[0][out]) {
 								t.Fatalf("%q in format %d: got %q, want %q", v, in, got[1:], want.Rows[0][out])
 							}
