@@ -38,6 +38,7 @@ type scopes struct {
 	tenant                  string      // see firstSchema
 	customBytes             int
 	compiles                bool // it has a setting for PL/pgSQL, which a backend would keep in what it compiles
+	misleads                bool // its zone does
 
 	last struct { // call of toFlush
 		needs            needs
@@ -104,6 +105,7 @@ func newScopes(login backend.Login, values settings.Set, dialect sqltext.Dialect
 	if s.style = flush.StyleOf(values); s.style.SharesPlans() {
 		values = flush.Neutral.Over(values)
 	}
+	s.misleads = s.style.Zone().Misleads()
 	s.planMode, _ = values.Get("plan_cache_mode")
 	for _, name := range inertSettings {
 		values = values.Without(name)

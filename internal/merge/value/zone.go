@@ -2,6 +2,7 @@ package value
 
 import (
 	"encoding/binary"
+	"regexp"
 	"slices"
 	"time"
 
@@ -70,6 +71,12 @@ type Zone struct {
 
 // IsUTC reports whether its offset is always zero.
 func (z Zone) IsUTC() bool { return z.Name == "UTC" || z.Name == "Etc/UTC" }
+
+// From PostgreSQL 18 on, a zone's own abbreviation outranks the meaning that a word in a time has otherwise.
+var letterOfATime = regexp.MustCompile(`(?i)(^|[^a-z])[tz]([^a-z]|$)`)
+
+// Misleads reports whether the server may read a time's T or Z otherwise than Encode does.
+func (z Zone) Misleads() bool { return letterOfATime.MatchString(z.Name) }
 
 // offset returns the seconds east of UTC at an instant, or else at a local time.
 func (z Zone) offset(micros int64, local bool) (seconds int64, ok bool) {
