@@ -18,5 +18,23 @@ The node's whole work sets how long every row may wait for company, and its quot
 A queue is quiet if a flush for each of its rows would keep it under a tenth of an even part of the node's work. Its rows then leave at once, and its flights need no turn.
 All quiet queues together so add a tenth at most, and a lone queue or equal ones are never quiet.
 
-In the model of `batch`, a quiet queue's p99 is 1.45 ms alone. Beside 300,000 rows a second it was 10.1 ms, and is 1.75.
+In the model of `batch`, with a share of a quarter, the p99 of a queue with 500 rows a second is 1.45 ms alone. Beside 300,000 it was 10.1 ms, and is 1.75.
 With 2, 4, 12 or 100 queues under Zipf's law the model's server did the same work as before, within 2%.
+
+## The figures, and the miss
+
+A quiet machine with 32 cores, one node, 2,000 flooding clients and 600 quiet requests a second; three runs, with a share of a quarter. The quiet ones are timed by `pgbench`, in a process of its own.
+
+| p99, ms | A quiet insert | A quiet transaction | The flood, thousand rows a second |
+|---|---|---|---|
+| No flood | 1.9 to 2.3 | 2.6 to 3.0 | |
+| Before | 6.5 to 11.1 | 6.0 to 6.2 | 135 to 140 |
+| Quiet queues | 4.8 to 6.4 | 7.3 to 9.3 | 125 to 134 |
+| And at most two flushes at a time for any queue | 5.3 to 6.3 | 7.6 to 7.7 | 120 to 123 |
+
+**The target is missed:** an insert's p99 is 2.2 to 3.4 times its own, and a transaction's about three times. The second design, to leave the server idle cores, gained nothing, and is one line that was not kept.
+So we believe that what is left is the commit, which must write out the flood's log too; we did not time that. Only a table's flood was measured so. A tenant's or role's has its own queue in the same way.
+
+The flood lost 4 to 7% to the quiet rows' own flushes, and the variants ran in a fixed order. The main job comes first, so the share was then cut to a tenth, which we have tried only in the model.
+
+**A wrong guess:** that the benchmark's 13 to 32 times were the node's. Its quiet clients share a process with the flood's, and on a busy machine mostly waited for that. On the quiet one it showed 3 to 6 times.

@@ -23,3 +23,5 @@ With a zone for each of 100 clients nothing merges. A model testing the change m
 That was slower than passing through, 3,500 against 6,100 in another run, since each flush first gave its backend other settings.
 Letting such shapes rest gave, in three pairs of runs on a busy machine,
 3,400 to 4,400 rows a second, and 4,100 to 4,900 with merging turned off. That [let one lock stop all tables](bugs/many-zones-let-one-lock-stop-all-tables.md), and was taken out.
+
+[A later design](one-flush-for-all-zones.md) has replaced this one.
