@@ -22,6 +22,9 @@ Three nodes, PostgreSQL 15, everything on four cores of a busy machine. A cell h
 No client was disconnected with nothing under way, and no held statement failed. **The aim of a normal p99 within 2 s is missed.** The load makes up for all that fell due in the outage,
 so each client sends back to back until then, and the p99 is that of a saturated cluster. Whether a load that drops its backlog would meet it was not tried.
 
+A last round on a busy machine found two needless disconnections. A switchover with no pause ended 211 clients, most likely because the shutdown cut commits' waits short, which I had just made count against the standby. Only a cancel does now.
+And in the campaign a crash ended all clients of an upgraded node's older process, which reads no standby. The newest process now tells it what the standby has shown.
+
 ## A node dies at peak
 
 `carpoolbench faults node-loss --tls --scram --clients 9000 --rate 70000`, on 32 quiet cores: 8 for the server, 12 for three nodes, 12 for the load.

@@ -12,6 +12,7 @@ type Appointment struct {
 	Run            // its Started is "" if the newest process has yet to meet it
 	Follows string // as in the newest process's Sighting of it as a standby
 	Slot    string // likewise
+	Vouched string // the Started of the run before, if the synchronous standby has shown that its crash has lost nothing
 }
 
 var errNotAppointed = errors.New("the node's newest process does not use it")

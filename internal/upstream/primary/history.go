@@ -122,7 +122,7 @@ func (h *history) lostSince(p Progress, seen Sighting, next answer, strays uint6
 	ranBeside := next.Born.Before(p.Alive)
 	followed := h.isPromoted(p, seen, next) && (seen.Follows == h.of.Started || ranBeside && feeds(h.senders, slot, fork))
 	has := func(m milestone) bool {
-		return m.lsn != 0 && m.lsn <= fork && (followed || next.rejoined || slices.Contains(next.seals.commits, m.seal))
+		return m.lsn != 0 && m.lsn <= fork && (followed || next.rejoined || next.vouched || slices.Contains(next.seals.commits, m.seal))
 	}
 	since := always
 	for _, m := range []milestone{h.preceding, h.latest} {
@@ -136,7 +136,7 @@ func (h *history) lostSince(p Progress, seen Sighting, next answer, strays uint6
 	case strays != h.quorum.strays:
 	case followed && ranBeside: // what it had received beyond the fork is no whole record
 		return Doubt{max(since, h.quorum.coveredUntil(slot, max(fork, seen.LSN), h.readings)), since}
-	case (has(h.latest) || next.rejoined) && h.hasRecovered(p, next):
+	case h.isVouched(p, next), next.vouched && len(h.quorum.all) > 0 && h.quorum.spare() == 0 && h.quorum.past <= fork:
 		return Doubt{unchecked: since}
 	}
 	return Doubt{all: since}

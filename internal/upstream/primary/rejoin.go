@@ -19,6 +19,12 @@ func (h *history) hasRecovered(p Progress, next answer) bool {
 	return next.Address == h.of.Address && next.Born.After(p.Alive) && h.received.areWithin(next.Resumed.LSN, next.Born)
 }
 
+// isVouched reports whether it has also shown that it is no copy.
+func (h *history) isVouched(p Progress, next answer) bool {
+	sealed := h.latest.lsn != 0 && h.latest.lsn <= next.Resumed.LSN && slices.Contains(next.seals.commits, h.latest.seal)
+	return (sealed || next.rejoined) && h.hasRecovered(p, next)
+}
+
 // awaitStandby notes in next whether the standby has rejoined it, and fails while that is worth waiting for.
 func (r *roll) awaitStandby(next *answer) error {
 	u := r.u

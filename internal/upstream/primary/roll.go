@@ -204,7 +204,13 @@ func (r *roll) enter(ctx context.Context, was Memory, choice Choice, chosen answ
 		u.lookBack(ctx)
 	}
 	if isNew || was.Contested {
-		if err := u.announce(ctx, Appointment{chosen.Run, seen.Follows, seen.Slot}); err != nil {
+		var vouched string
+		u.mu.Lock()
+		if u.history.isVouched(u.memory.Progress, chosen) {
+			vouched = u.history.of.Started
+		}
+		u.mu.Unlock()
+		if err := u.announce(ctx, Appointment{chosen.Run, seen.Follows, seen.Slot, vouched}); err != nil {
 			return err
 		}
 	}
@@ -223,6 +229,7 @@ func (r *roll) enter(ctx context.Context, was Memory, choice Choice, chosen answ
 	if a := u.appointed; a != nil && a.Follows+a.Slot != "" {
 		seen = Sighting{Standby: true, LSN: chosen.LSN, Follows: a.Follows, Slot: a.Slot}
 	}
+	chosen.vouched = u.appointed != nil && u.appointed.Vouched != "" && u.appointed.Vouched == u.history.of.Started
 	rewound := u.resume(&next.Progress, seen, chosen)
 	u.remember(next)
 	u.started, u.inherited = chosen.Started, false

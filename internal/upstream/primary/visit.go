@@ -47,6 +47,7 @@ type answer struct {
 	Report
 	seals    seals
 	rejoined bool   // see awaitStandby
+	vouched  bool   // see Appointment
 	replay   replay // of a standby
 	nodes    uint64 // that use it, if the upstream wants one
 	conn     *backend.Conn
