@@ -178,7 +178,7 @@ const (
 
 // Give writes an order, and returns once every process that the primary shows has obeyed it.
 func (f *Follower) Give(ctx context.Context, pauses bool) error {
-	c, err := f.hosts.Dial(ctx, f.hosts.Own(), backend.Own)
+	c, err := f.dial(ctx)
 	if err != nil {
 		e := wire.Errorf("57P03", "an order for all nodes goes through the primary: %v", err)
 		e.Hint = "Send PAUSE or RESUME to each node."
@@ -208,6 +208,17 @@ func (f *Follower) Give(ctx context.Context, pauses bool) error {
 	defer stop()
 	defer context.AfterFunc(ctx, stop)()
 	return f.obey(stands, o)
+}
+
+// dial waits a little for a primary, since a tool may report a switchover before the promotion has ended.
+func (f *Follower) dial(ctx context.Context) (*backend.Conn, error) {
+	const wait = 5 * time.Second
+	for began := time.Now(); ; time.Sleep(primary.RecoveryInterval) {
+		c, err := f.hosts.Dial(ctx, f.hosts.Own(), backend.Own)
+		if err == nil || ctx.Err() != nil || time.Since(began) > wait {
+			return c, err
+		}
+	}
 }
 
 var errOverruled = wire.Errorf("57014", "another order for all nodes has followed")
