@@ -17,6 +17,8 @@ Each process takes an advisory lock once it has obeyed, and the console waits un
 
 At first the console then [waited for orphans](orphans.md) too, in case a node had just been killed. That cost each order 1.5 s, and any long direct statement failed it. It now does so only if the census has lost a peer within a minute.
 
+Real Patroni found two faults. It reports a switchover before the promotion has ended, so an order now waits 5 s for a primary. And the dial that found a new primary cancelled its own reading of the order, which closed its backend.
+
 What it does not do: **it needs a primary.** Advisory locks on the standbys could carry an order through an outage, but nobody could tell who had heard it. With no primary, each console takes `PAUSE`.
 A node that has read the order just before it was written, and then stalls for half a second before it first shows itself, is not waited for. It pauses at its next check.
 

@@ -48,7 +48,7 @@ func (u *Upstream) DialWith(ctx context.Context, login backend.Login, kind backe
 			err = errFence
 		}
 		if err == nil && kind == backend.Own {
-			brief, cancel := context.WithTimeout(attempt, u.Config().ConnectTimeout)
+			brief, cancel := context.WithTimeout(ctx, u.Config().ConnectTimeout) // this very dial may have ended the tenure
 			u.listen(brief, c)
 			cancel()
 		}
