@@ -67,7 +67,7 @@ The rest is from four busy cores for everything, one run each and without conver
 
 Flushes are no longer split. Seeds 1 to 4 have a default such as `now() AT TIME ZONE 'utc'` or `CURRENT_DATE`, which takes a statement for each zone. The first looks harmless,
 but from PostgreSQL 18 on a zone's own abbreviation outranks the usual one. To compute such defaults in the earlier round trip would let those rows be copied, and is the next step.
-What is left of a tenant's cost is that of [many tables in one flush](shared-queue.md).
+With all later changes, 250 tenants reached 0.75 of direct by `SET` and 0.86 at login, in one run each on four cores, so twice direct is **missed** there. What is left of a tenant's cost is that of [many tables in one flush](shared-queue.md).
 
 ## What others found
 
