@@ -30,6 +30,9 @@ func (p *program) run() []ending {
 	} else if err := p.backend.conn.ReadStandbyNames(asked, slices.ContainsFunc(p.ended, ending.committed)); err != nil { // as if the backend had been lost a moment sooner
 		p.doubtCommits(p.backend.lose(err))
 	}
+	if slices.ContainsFunc(p.ended, func(e ending) bool { return e.strayed }) {
+		p.backend.conn.NoteStray()
+	}
 	return p.ended
 }
 
