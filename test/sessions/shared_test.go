@@ -136,6 +136,24 @@ func TestGatewayNeedsNoLoginAndNoReset(t *testing.T) {
 	})
 }
 
+// Such a block leaves the gateway's backend, and the server must still be the one that answers for it.
+func TestFirstBlockThatFailsBesideAGateway(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := quietStage(t, script{undisturbed: true}.server(t, install))
+		gateway := s.proxied.Dial(t)
+		for _, next := range []string{"P - SELECT 1 | S", "P - SELEKT | S", "Q SELECT 1", "Q ROLLBACK; SELECT current_setting('request.tenant', true)"} {
+			for _, sql := range []string{"BEGIN", "SELECT set_config('request.tenant', '1', true)", "COMMIT", ";"} {
+				gateway.MustQuery(t, sql)
+			}
+			direct, proxied := s.behind.Dial(t), s.proxied.Dial(t)
+			for _, messages := range []string{"Q BEGIN", "B missing | E | S", next, "Q ROLLBACK"} {
+				harness.Compare(t, direct, proxied, parseMessages(t, messages))
+			}
+		}
+	})
+}
+
 // One gateway makes a name that the other must never find. All their clients start at once.
 func TestTwoGatewaysShareBackendsFromAColdStart(t *testing.T) {
 	t.Parallel()
