@@ -11,7 +11,7 @@ It then planned and stamped all of its tables again. With nine triggers among 36
 | Labels | The rows of every enum inside a type that the functions use |
 | Rights to schemas and folded functions, and which policies apply | [Each acting role's groups and attributes](bugs/flush-plan-outlived-a-change-of-its-roles.md) |
 | The types of `NEW` and `OLD` | The table's version |
-| Literals under a zone or style | A backend's settings, if a body has a string with digits or folds a call that makes a time. Other functions serve all zones |
+| Literals under a zone or style | A backend's settings: rows that run a function share a flush only with their own zone and styles |
 | A collation, a name in a string, a view's owner, the result of an `IMMUTABLE` function | Nothing. Such a function keeps the old rule |
 | The right to a built-in function that only a cast folds | Nothing, as before, but now for a minute in place of a second |
 
@@ -23,14 +23,14 @@ It then planned and stamped all of its tables again. With nine triggers among 36
 | That, and a drop whenever a table is new to a backend | Right, but a start costs a drop for each table and backend |
 | **That, and a new table joins only while the checks of those before it pass** | Chosen. It costs one round trip, and no plan |
 
-The rule for zones lists what *can* hold one, and such lists have failed here before. This one did too: a second reader found that PostgreSQL 18 folds `timestamptz '..+00' AT TIME ZONE 'IST'` under the session's zone,
-and that syntax is no call. It is now on the list, and 72 other bodies held. A list of what *cannot* would need the type of each constant.
+[A rule that let most functions serve all zones](triggers-for-all-zones.patch) was built and taken out. It listed what *can* hold a zone, and such lists have failed here before. This one did too: a second reader found that PostgreSQL 18 folds `timestamptz '..+00' AT TIME ZONE 'IST'` under the session's zone,
+and that syntax is no call. With that on the list 72 other bodies held, but the next miss would again store a wrong value in silence. A list of what *cannot* would need the type of each constant.
 
 **Gains.** `carpoolbench run --form application --seed 3`, 1,000 clients, one node, PostgreSQL 18, all on four cores of a busy machine. The figure is the flush backends' CPU for a merged row, over 6 s, in one run of each.
 
 | Change | Before | After |
 |---|---|---|
 | Plans are kept (one zone) | 336 µs | 162 µs |
-| Most triggers' rows share a flush with all zones and habits (four zones) | 511 µs | 425 µs |
+| Most triggers' rows share a flush with all zones and habits (four zones). Only the part for habits stays | 511 µs | 425 µs |
 
 The second first gained little, since `upper` has an overload for ranges, and so counted as making a time. Three queues of 1.5 rows a flush showed that. With it mended, and with reads merged meanwhile, the figure was 150 µs.

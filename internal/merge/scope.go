@@ -53,7 +53,7 @@ type needs struct {
 }
 
 func (n needs) with(v *verdict) needs {
-	return needs{n.habits || !v.ignoresHabits, n.customs || v.plan.ReadsSettings, n.style || v.plan.Code != nil && v.plan.Code.HoldsStyle}
+	return needs{n.habits || !v.ignoresHabits, n.customs || v.plan.ReadsSettings, n.style || v.plan.Code != nil}
 }
 
 // toFlush returns the scope in which to flush a row whose verdict was found in another, which is plain or its pathless twin.

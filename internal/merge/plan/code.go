@@ -29,8 +29,6 @@ type Code struct {
 	Skips bool
 	// Notifies says that they send notifications. Those differ from row to row only within the shape.
 	Notifies bool
-	// HoldsStyle says that their plans may have a constant that was read or folded under the time zone or a style.
-	HoldsStyle bool
 	// Notices says that they may send one.
 	Notices bool
 	// CustomPlans says that the server must plan each row with its values, to fail where it would alone, or to lock one partition.
@@ -44,10 +42,8 @@ type Code struct {
 // Apart reports whether no other shape may share its flushes.
 func (c *Code) Apart() bool { return c != nil && (c.Notifies || len(c.Read) > 0) }
 
-// note takes the work of one of its functions. A time can be constant only if it is spelt out, or if a call that is folded makes it.
+// note takes the work of one of its functions.
 func (c *Code) note(work *plain.Work) {
-	makesTime := func(call plain.Call) bool { return call.Volatility == catalog.Immutable && call.MakesTime() }
-	c.HoldsStyle = c.HoldsStyle || work.Has(plain.LocalTimes|plain.Folds|plain.ShiftsZone) || slices.ContainsFunc(work.Calls, makesTime)
 	notices := func(call plain.Call) bool { return !call.BuiltIn || warnsOfLongWords(call.Name) }
 	c.Notices = c.Notices || work.Has(plain.Notices|plain.OwnTypes) || slices.ContainsFunc(work.Calls, notices)
 }
