@@ -43,3 +43,36 @@ Fewer statements do not lower those 650 µs. With the transaction's timeout, the
 So they were not fused. An earlier trial on three busy cores had found 4%.
 
 At 140,000 rows/s a longest wait of 3 ms took the median turn's p99 from 11.6 to 9.3 ms at the same CPU. But it cost 4% of the saturated rate, and doubled the checkpoint's tail above. A flush priced twice as high saved 4 and 7% of the CPU when saturated, and gained 3% and nothing in rate.
+
+## The whole build beside the last release
+
+PostgreSQL 18.6 on 8 of 32 AMD EPYC cores, three nodes, 4,000 clients, the reference row, defaults. `66b5a6c3` and `489f17eb` took turns, and a cell has the three runs of one. Every audit was clean.
+The host sped up as they went, so direct connections gave 24,000 to 32,000 rows/s. It also withheld much CPU in the old build's first run.
+
+| Measure | `66b5a6c3` | `489f17eb` | Target |
+|---|---|---|---|
+| 64 direct connections, thousand rows/s | 24.0, 29.0, 28.8 | 24.1, 26.6, 32.0 | |
+| Bulk `COPY`, likewise | 333, 406, 454 | 332, 347, 493 | |
+| Saturated, likewise | 149, 194, 204 | 197, 206, 236 | |
+| Times direct | 6.2, 6.7, 7.1 | 8.2, 7.8, 7.4 | |
+| Share of bulk | 0.45, 0.48, 0.45 | 0.59, 0.59, 0.48 | 0.8: missed |
+| Its p99, ms | 48, 41, 39 | 35, 32, 28 | |
+| Its µs a row on the server | 43, 34, 32 | 33, 32, 28 | |
+| And on a node | 46, 38, 36 | 40, 39, 35 | 25: missed |
+| With 5% transactions, thousand rows/s | 89, 105, 123 | 114, 112, 130 | |
+| Over the usual rate | 0.60, 0.54, 0.60 | 0.58, 0.54, 0.55 | 0.7: missed |
+| At 70,000 rows/s, p50 in ms | 7.9, 8.0, 6.6 | 4.8, 5.1, 4.2 | |
+| Its p99 | 15.5, 16.0, 13.6 | 8.4, 8.8, 7.6 | 5: missed |
+| Its µs a row on a node | 74, 71, 65 | 55, 58, 49 | |
+| 6 times direct for 70 s: thousand a second offered | 144, 174, 173 | 144, 160, 192 | |
+| Its p50, ms | 16.9, 26.6, 11.3 | 6.8, 8.6, 11.7 | |
+| Its p99 | 3,164; 2,216; 35.6 | 16.4; 217; 42.9 | 25: held in one run of three |
+
+Both builds ran under the newer `carpoolbench`, by `--binary`. The held runs cross the server's timed checkpoint.
+
+```sh
+bin/carpoolbench run --warm-up 3s --duration 5s --direct 64 --writers 8,16 --step 2s
+bin/carpoolbench run --warm-up 3s --duration 5s --no-ceiling --transactions 0.05
+bin/carpoolbench run --warm-up 3s --duration 5s --no-ceiling --rate 70000
+bin/carpoolbench run --warm-up 5s --duration 70s --no-ceiling --rate $((6 * direct))
+```
