@@ -9,6 +9,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/login"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
@@ -39,6 +40,8 @@ type lease interface {
 	ServerEndsStuckFlushes() bool
 	EndStuckFlushes() (ended int, waiting bool)
 	Lost() bool
+	// renewPath follows the choice of rows, since one may be of a client that has logged in during the lease.
+	renewPath(ctx context.Context) error
 	readLoad(countWaits bool) (reading, error)
 	release()
 	discard()
@@ -122,6 +125,10 @@ func (l pooledLease) release() {
 	} else {
 		l.pooled.Release()
 	}
+}
+
+func (l pooledLease) renewPath(ctx context.Context) error {
+	return login.RenewPath(ctx, l.pooled.Conn)
 }
 
 func (l pooledLease) discard() { l.pooled.Discard() }

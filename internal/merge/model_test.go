@@ -412,3 +412,5 @@ func (d *database) outwait(n int, timeout time.Duration) *wire.Error {
 func (r *Result) succeeded() bool {
 	return r.Outcome == Committed || r.Outcome == Blocked && r.Err == nil
 }
+
+func (*modelLease) renewPath(context.Context) error { return nil }
