@@ -1,6 +1,6 @@
-"""`BEGIN; EXECUTE q` in one query, where q's table is no longer on the path. The error is right, but no block has begun, so a later insert is stored.
+"""`BEGIN; EXECUTE q` in one query, where q's table is no longer on the path. The error and the failed block are right, but BEGIN's tag does not come first.
 
-Who meets it: a client that sends both in one query, and goes on after the error without a ROLLBACK.
+Who meets it: a client that sends both in one query, and reads the results ahead of the error.
 Control: BEGIN is sent by itself.
 """
 
