@@ -54,3 +54,8 @@ PostgREST's `(SELECT * FROM source)` had passed for a call of a function, whose 
 
 With a core of its own for the proxy, which is then the limit, earlier single runs gave 0.4 to 0.55 of PgBouncer. So **the target of 0.8 is not shown**, and no quiet machine has run this load.
 Half of the node's time is its sends. The server's extra time is the look and the check.
+
+## What went wrong
+
+A request that began with no known statement passed for a `BEGIN` that is sent by itself, and so got a backend with others' names.
+And a block that had failed in its preamble left its backend, so the node worded its next error. The seeded test of message orders found the second, which led to the first.

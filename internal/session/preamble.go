@@ -24,7 +24,8 @@ func (s *session) noteUsualNames() {
 
 // lendsNames adds the usual names to the wanted settings if a request is a preamble, and reports whether it is.
 func (s *session) lendsNames(n need, want settings.Set, pins bool) (_ settings.Set, adapts bool) {
-	if pins || !s.mayLendNames() || !n.preamble && (n.first != nil || !s.txn.Begun()) {
+	onlyBegins := n.first == nil && !n.runs && s.txn.Begun() // there is no request yet
+	if pins || !s.mayLendNames() || !n.preamble && !onlyBegins {
 		return want, false
 	}
 	for name := range s.catalog.UsualNames().All() {
@@ -77,6 +78,8 @@ func (s *session) settleNames(typ byte, body []byte) {
 	switch {
 	case n.preamble && !s.txn.Failed():
 		s.keepPreamble(n)
+		return
+	case s.txn.Failed() && n.first != nil && s.summaryOf(n.first).Count > 0 && !n.first.Summary.Recovers(): // the server refuses all of it, in its own words
 		return
 	case typ == wire.MsgQuery && n.first != nil && endsTransaction(s.summaryOf(n.first)) && !n.first.Summary.Opens:
 		return

@@ -142,12 +142,12 @@ func TestFirstBlockThatFailsBesideAGateway(t *testing.T) {
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		s := quietStage(t, script{undisturbed: true}.server(t, install))
 		gateway := s.proxied.Dial(t)
-		for _, next := range []string{"P - SELECT 1 | S", "P - SELEKT | S", "Q SELECT 1", "Q ROLLBACK; SELECT current_setting('request.tenant', true)"} {
+		for _, next := range []string{"E | S", "P - SELECT 1 | S", "P - SELEKT | S", "Q SELECT 1", "Q ROLLBACK; SELECT current_setting('request.tenant', true)"} {
 			for _, sql := range []string{"BEGIN", "SELECT set_config('request.tenant', '1', true)", "COMMIT", ";"} {
 				gateway.MustQuery(t, sql)
 			}
 			direct, proxied := s.behind.Dial(t), s.proxied.Dial(t)
-			for _, messages := range []string{"Q BEGIN", "B missing | E | S", next, "Q ROLLBACK"} {
+			for _, messages := range []string{"Q BEGIN", "P bad SELECT missing | S", next, "Q ROLLBACK"} {
 				harness.Compare(t, direct, proxied, parseMessages(t, messages))
 			}
 		}
@@ -188,6 +188,31 @@ func TestTwoGatewaysShareBackendsFromAColdStart(t *testing.T) {
 			t.Errorf("%d clients took %d logins", clients, logins)
 		} else {
 			t.Log(logins, "logins")
+		}
+	})
+}
+
+func TestNewClientBesideAGatewayIsAnsweredAsDirectly(t *testing.T) {
+	t.Parallel()
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		s := quietStage(t, script{undisturbed: true}.server(t, install))
+		gateway := s.proxied.Dial(t)
+		const reads = "P - SELECT current_setting('request.tenant', true) IS NULL | B | E | S"
+		for _, requests := range [][]string{
+			{"Cs none | " + reads},
+			{"B none | S", "P - SELECT 1 | S"},
+			{"P bad SELECT none | S", "P - SELECT 1 | S", "P - SELEKT | S", "Q SELECT 1", "Q ROLLBACK AND CHAIN", reads},
+		} {
+			for range 3 {
+				gateway.Do(harness.Query("BEGIN"), harness.Query("SELECT set_config('request.tenant', '1', true)"), harness.Query("COMMIT"))
+			}
+			direct, proxied := s.direct.Dial(t), s.proxied.Dial(t)
+			for _, request := range append(append([]string{"Q BEGIN"}, requests...), "Q ROLLBACK") {
+				step := parseMessages(t, request)
+				if got, want := proxied.Do(step), direct.Do(step); fmt.Sprint(got) != fmt.Sprint(want) {
+					t.Fatalf("%s: got\n%v\nwant\n%v", request, got, want)
+				}
+			}
 		}
 	})
 }
