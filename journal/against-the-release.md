@@ -1,0 +1,36 @@
+# Shared flushes, plans and reads, against the release before
+
+`66b5a6c3` and `b1959a3e` took turns on one machine with 32 cores, both under the newer `carpoolbench`. Nothing was tuned to these seeds, and every audit was clean.
+The host withheld up to a tenth of the CPU, and most in the newer build's last two runs. [The reference row](tail-of-a-checkpoint.md) was timed apart.
+
+| Load | `66b5a6c3` | `b1959a3e` |
+|---|---|---|
+| History seed 722, thousand rows/s | 95, 107, 82 | 118, 95, 83 |
+| Times direct | 5.3, 5.2, 4.5 | 5.3, 4.3, 5.3 |
+| The server's µs a row; rows a flush | 74, 66, 80; 81 to 90 | 57, 67, 72; 154 to 165 |
+| Application seed 721, thousand statements/s | 8.9, 8.2, 9.3 | 21.9, 21.8, 22.4 |
+| Times direct | 0.33, 0.33, 0.37 | 0.74, 0.88, 0.89 |
+| Its p99, s | 1.8, 2.3, 2.0 | 0.80, 0.81, 0.74 |
+| pgbench, thousand a second: prepared select | 29, 22, 25 | 139, 146, 160 |
+| Simple select | 34, 28, 35 | 140, 138, 157 |
+| An insert in a transaction | 12.1, 10.5, 13.1 | 9.9, 11.2, 14.3 |
+| TPC-B | 5.3, 4.6, 5.6 | 5.1, 4.8, 5.7 |
+| A call | 9.5, 7.7, 10.4 | 12.6, 12.2, 14.8 |
+
+- **The unseen table did not get faster,** though its flushes doubled in size. The reference row gained a sixth.
+- **The application gained 2.5 times, and still loses.** Single runs of other seeds had given 1.2 to 1.5 times direct, with [triggers shared among zones](flushes-keep-their-plans.md), which has since been taken out. What that costs was not measured.
+- **Transactions are where they were.** Their check and the node's own sends remain.
+
+## Beside PgBouncer
+
+`carpoolbench apps --seeds 711` ran twice on one machine, with three alternating rounds each time. A cell has the median and range of the ratio, and PgBouncer's thousand requests a second.
+
+| Load | Test suites ran beside it | Nothing else ran |
+|---|---|---|
+| `prepared` | 1.35 (1.31-1.42); 98 | 1.45 (1.26-1.55); 73 |
+| `unnamed` | 1.43 (1.20-1.46); 131 | 2.39 (1.35-3.97); 40 |
+| `simple` | 1.33 (0.80-1.34); 123 | 4.21 (2.19-5.10); 20 |
+| `api` | 2.40 (1.72-3.11); 51 | 5.26 (4.29-5.62); 13 |
+
+We had expected the second to be the clean one. But both proxies were slower in it, and their CPU for a request doubled as it went, so we take the host to have been busy. PgBouncer suffers more from that.
+The manual has the first, lower figures.
