@@ -168,8 +168,20 @@ and none before. 150 clients got it for 14 and 20%, and for 6 and 10% before. Wi
 ### What no refusal of ours reaches
 
 - A wait of up to 10 ms, or one in a queue that moves evenly. The table's last row is the equal fault: a busy server shifts direct clients' times as much, and they lose as many.
-- A guard in a text that unreadable code takes from a table. Nothing in the catalog shows it. Its client owns a backend from its first call, so a full pool or a stalled standby holds only that call.
-  After that only a pause does, whose equal is a held link: in three runs of the open case, direct clients behind one left 3, 2 and 3 of 8 devices stale, and the node 6, 4 and 2.
+- A guard that a function in C runs, or any code of a role to which the catalog is closed. Such a client owns a backend from its first call, so after that only a pause holds it.
+  Its equal is a held link: in three runs, direct clients behind one left 3, 2 and 3 of 8 devices stale, and the node 6, 4 and 2.
+
+### A guard in SQL that is made at run time
+
+A function that executes a text from a table was on that list too. But a refusal was possible, and a first call can be held by a stalled standby, where a direct client loses nothing.
+
+| Option | Result |
+|---|---|
+| Start such calls in their order of arrival, with times apart | Judged on paper. It orders one node's calls, and the newer write may have gone through another |
+| Refuse them only if some table has a column for a time | Judged on paper. Nearly every database has one, and a guard can use a number |
+| **Refuse held code that could not be read and has a word by which its language runs a text** | Chosen. So is a call of `query_to_xml`, `dblink` and their like, and all code in a language that is not known |
+
+Dynamic SQL that the proof can follow is judged by its texts, as before. So a pause now fails only calls whose clients own a backend anyway.
 
 ## Found by CI and by timing
 

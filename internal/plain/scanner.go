@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"regexp"
 	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
@@ -95,7 +96,16 @@ func (s *scanner) code(language, source string, vars *scope) {
 	default:
 		s.refuse("is written in "+language, Unseen)
 	}
+	if s.Kinds.Has(Unseen) && (runsSQL.MatchString(source) || !knownLanguage.MatchString(language)) {
+		s.Kinds |= HidesSQL
+	}
 }
+
+// A body in a knownLanguage runs a text as SQL only by one of the words in runsSQL.
+var (
+	knownLanguage = regexp.MustCompile(`^(sql|plpgsql|plpython3u|plperlu?|pltclu?|plv8)$`)
+	runsSQL       = regexp.MustCompile(`(?i)execute|cursor|spi_|find_function`)
+)
 
 // literal returns the value of the string or number at c, and notes that the facts depend on it.
 func (s *scanner) literal(c *cursor) value {

@@ -1,8 +1,8 @@
-"""A function executes a text from a table, so the node cannot read it. That inserts a reading with DO NOTHING, under a key with now() in tenths of a second.
+"""A function is in another language, so the node cannot read it. That inserts a reading with DO NOTHING, under a key with now() in tenths of a second.
 Four calls come 0.4 s apart during a PAUSE. They started together, and some were dropped. The node may refuse one instead, which must then have no effect.
 In a database that has no key with a time, it must refuse none.
 
-Who meets it: such a key behind SQL that is built at run time, or a language other than SQL and PL/pgSQL.
+Who meets it: such a key behind a language other than SQL and PL/pgSQL.
 Control: the key is an ID.
 """
 
@@ -32,8 +32,8 @@ def case(site):
     server = site.postgres(fsync="off")
     server.sql(
         "CREATE TABLE reading (id serial PRIMARY KEY, at timestamp(1) DEFAULT now())",
-        "CREATE TABLE job AS SELECT 'INSERT INTO reading DEFAULT VALUES ON CONFLICT DO NOTHING' AS sql",
-        "CREATE FUNCTION report() RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT sql FROM job); END'",
+        "CREATE LANGUAGE plv8 HANDLER plpgsql_call_handler",  # PL/pgSQL under a name that the node does not read
+        "CREATE FUNCTION report() RETURNS void LANGUAGE plv8 AS 'BEGIN INSERT INTO reading DEFAULT VALUES ON CONFLICT DO NOTHING; END'",
     )
     node = site.proxy(server, "--max-hold", "1s")
     play(server, node, may_refuse=False)
