@@ -61,3 +61,21 @@ From PostgreSQL 19 on, one that may notify is followed by a notification of the 
 psycopg2's `SET default_transaction_isolation TO DEFAULT` counts as such a reset. A backend keeps the types of functions' variables while those hold.
 
 If psycopg cancels a pipeline that waits in the node, the statements that it prepared there are kept, since it counts on them.
+
+## The second cut
+
+The pages had grown again, to 247 KB, and a newcomer met the rare branch of a rule before its example. They now have 129 KB, in four groups: getting started, tasks, reference and internals.
+
+| Option | Result |
+|---|---|
+| Shorter sentences | Not tried again. The first cut did that, and its pages were exact and unreadable: "one that", "such a", three conditions in a line |
+| Drop the rare branches | It would lose limits that are true, and that someone who chases a rare error needs |
+| State each rule once with its limit and remedy, and keep the branches apart | Chosen |
+
+So much of the cut is a move, not a deletion:
+
+- The branches and constants are in [the fine print](fine-print.md), as the 73 KB of sections that they stood in. That page is not kept up.
+- The loads and output fields of `carpoolbench`, 18 KB, are now its commands' `--help`.
+- Failover left the page on backends, since sizing a pool and replacing a primary are different tasks.
+- "Login" meant both an act and a pair of database and role. The pair is now a *pool*, as in PgBouncer.
+- Where `explain` or `check` names a cause with its remedy, the manual lists only the common ones.

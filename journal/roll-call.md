@@ -8,7 +8,7 @@ A promotion leaves no trace on the old primary. libpq asks a server only whether
 
 ## What was built
 
-One pure function, `Choose`, takes the node's memory and a report of each host. [backends.md](../docs/backends.md#finding-the-primary) has its rules.
+One pure function, `Choose`, takes the node's memory and a report of each host. [backends.md](../docs/failover.md#finding-the-primary) has its rules.
 Dates of promotions, seals, the wait for recoveries, both lists on disk and the need for `pg_monitor` are gone.
 
 | The same 16 seeds, one node, PostgreSQL 18, a busy machine | Runs with a row on the wrong server | Steps of 640 after which a row was confirmed |

@@ -12,7 +12,7 @@ A killed node can leave only a reset or a close, and must choose beforehand. It 
 Its `application_name` would not do to know it, since applications set their own; both runs did. The order of its startup parameters does. lib/pq can come in that order too,
 but always sends `datestyle`. Any other client that is mistaken for it gets what a server would give.
 
-**Left.** The kernel resets a connection whose input was unread at the death, as it does for a backend. So does [the first port of the HAProxy example](../endings.md#limits).
+**Left.** The kernel resets a connection whose input was unread at the death, as it does for a backend. So does [the first port of the HAProxy example](../endings.md).
 
 **Tried for that** (`hang-killed-node-resets-a-postgresjs-client-that-pipelines`): reading all input ahead. The best that could give was measured with a Go program of 40 MB that only reads and discards.
 Ten connections sent it 4,000 messages a second, and it was killed 30 times: 288 of the 300 connections were reset. A dying process stops reading before its sockets close, and no option of a socket prevents the reset.

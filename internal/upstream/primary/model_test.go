@@ -13,7 +13,7 @@ import (
 
 // The model has three servers and three nodes. Servers are stopped, restored, rebuilt and promoted by lot, and nobody keeps an
 // old primary from coming back. Nodes are paused, cut off, and restarted with old or empty memory, and their roll calls take time.
-// The world keeps only to what docs/backends.md asks:
+// The world keeps only to what docs/failover.md asks:
 //
 //   - a standby that is meant to take over is promoted while the primary is down;
 //   - after a drill's promotion the primary runs on for longestBlink, and a node that reaches the drill reaches it too;

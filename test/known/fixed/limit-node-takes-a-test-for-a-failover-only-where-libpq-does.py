@@ -1,4 +1,4 @@
-"""The provisos in backends.md: no server can tell these from a failover or a restart, so libpq takes the wrong one too.
+"""The provisos in failover.md: no server can tell these from a failover or a restart, so libpq takes the wrong one too.
 A node may go only where libpq goes, and must first end each client whose row is not there.
 """
 

@@ -1,6 +1,6 @@
 """A node that has moved to another cluster by a restart goes back to the old cluster at its next restart, and confirms rows there.
 
-After pg_upgrade or a restore, with both hosts listed, the operator moves the node by restarting it, which backends.md and the node's own error offer.
+After pg_upgrade or a restore, with both hosts listed, the operator moves the node by restarting it, which failover.md and the node's own error offer.
 Later the machine reboots, and the old cluster is up before the new one. The node takes the old one, and then refuses the new one as alien.
 
 Who meets it: a documented move, and a reboot. 30c8bcd7 and f9b920d keep nothing, so they fail the control too.

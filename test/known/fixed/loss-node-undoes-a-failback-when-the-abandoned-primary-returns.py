@@ -1,6 +1,6 @@
 """After the operator has gone back to the first primary on purpose, the node leaves it by itself when the abandoned one starts again. Confirmed rows are gone.
 
-The promoted server fails, and the operator returns to the first as backends.md says: restart the node, and name it with USE. Rows are confirmed there.
+The promoted server fails, and the operator returns to the first as failover.md says: restart the node, and name it with USE. Rows are confirmed there.
 When the abandoned machine boots, the node moves to it within 2 s, though its primary works, and though its own list says that it had left that server.
 
 Who meets it: a documented failback, while the first server has used fewer transaction IDs since the fork than the abandoned one had.
@@ -28,7 +28,7 @@ def case(site):
     second.promote()
     assert until(lambda: works(node, "SELECT now()"), 60)
     node.sql(*["INSERT INTO t VALUES (1)"] * 100)
-    second.stop()  # the operator gives it up, and goes back as backends.md says
+    second.stop()  # the operator gives it up, and goes back as failover.md says
     first.start()
     node.process.terminate()
     node.process.wait()

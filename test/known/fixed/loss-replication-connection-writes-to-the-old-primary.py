@@ -1,6 +1,6 @@
 """After a failover, a replication connection through a node reaches the old primary. Its insert is confirmed there, and the true primary never has it.
 
-The URL names one address, a plain TCP balancer as backends.md allows. The standby is promoted, and the node moves to it. Later the old primary starts again,
+The URL names one address, a plain TCP balancer as failover.md allows. The standby is promoted, and the node moves to it. Later the old primary starts again,
 and the balancer sends new connections back to it while open ones stay, as HAProxy does by default, or as a name in the DNS may. The node knows that server
 for an old primary, and refuses it for every ordinary backend. But it hands it to each new replication connection, with /readyz at 200. So a CDC tool reads
 the abandoned timeline, pg_basebackup copies it, and a write succeeds, since its barrier runs on the true primary.

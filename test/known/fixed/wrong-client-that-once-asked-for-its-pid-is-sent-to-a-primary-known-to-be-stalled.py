@@ -1,7 +1,7 @@
 """An idle client has once asked for pg_backend_pid(). The primary stalls, and /readyz fails. Only then does the client send an insert. It is put on the
 stalled server's backend, and fails with 08001 when the standby is promoted. Any other client's insert waits in the node, and succeeds.
 
-Promise: P69 and P20 (rows that are not under way wait, and go on another backend), and backends.md: "new statements wait in the node".
+Promise: P69 and P20 (rows that are not under way wait, and go on another backend), and failover.md: "new statements wait in the node".
 The operator has vouched for pg_backend_pid. Otherwise the client is pinned, and ends with its backend as a direct one does.
 Control: the client does not ask for its ID.
 """

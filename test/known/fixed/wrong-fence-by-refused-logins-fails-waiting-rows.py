@@ -1,6 +1,6 @@
 """In a failover whose old primary is fenced by refusing logins, valid rows get its 28000 at once, and do not wait for the new primary.
 
-The operator has the old primary refuse logins, ends its sessions (the second fence of backends.md), and promotes the synchronous standby a second later.
+The operator has the old primary refuse logins, ends its sessions (the second fence of failover.md), and promotes the synchronous standby a second later.
 Statements sent right after the fence fail with "pg_hba.conf rejects connection", which applications do not retry. Nothing has run.
 Even with the promotion first, statements that pass through get it for a moment.
 

@@ -2,7 +2,7 @@
 
 One listener is 32 MiB behind. PostgreSQL is restarted in a PAUSE. After RESUME, with the node ready, a new client of the role gets 08001 for its LISTEN.
 
-Promise: P74; operation.md, "Restarting PostgreSQL" (no statement fails).
+Promise: P74; failover.md, "Restarting PostgreSQL" (no statement fails).
 Cause: session/notify/pace.go, awaitRoom: a resting feed does not notice that its backend has ended, so it stays in hub.feeds and the next listener joins it.
 Control: a smaller burst.
 """

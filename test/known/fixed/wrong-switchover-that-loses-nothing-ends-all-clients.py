@@ -4,7 +4,7 @@ The operator pauses, waits until the standby has all, promotes it, stops the old
 the stop, the old primary writes a record of its own: here the snapshot that its background writer logs within 15 s of any work.
 A checkpoint or a vacuum would do too. No transaction ID is used, so there is not even a lost rollback.
 
-Who meets it: plain use. backends.md: "When you promote a standby, do one of these to the old primary: Stop it".
+Who meets it: plain use. failover.md: "When you promote a standby, do one of these to the old primary: Stop it".
 Control: the old primary is stopped before the promotion.
 """
 
