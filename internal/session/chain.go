@@ -20,9 +20,9 @@ const chainAgain = "ROLLBACK AND CHAIN"
 
 // noteChain follows a text that is about to run, and chains.
 func (s *session) noteChain(text *classify.Summary) {
-	s.link.work.rechain = chainAgain
+	s.link.Work.Rechain = chainAgain
 	if last := text.Commands[len(text.Commands)-1]; last.Bare && text == s.query.Summary { // a failure undoes the modes of a BEGIN
-		s.link.work.rechain = "ROLLBACK;" + string(s.query.SQL[last.End:])
+		s.link.Work.Rechain = "ROLLBACK;" + string(s.query.SQL[last.End:])
 	}
 }
 
@@ -30,7 +30,7 @@ func (s *session) noteChain(text *classify.Summary) {
 // A loss shows at the next exchange.
 func (s *session) unchain() {
 	l := s.link
-	if l.work.flight.Block != flight.BlockChained || !s.txn.Open() || l.work.flight.Stop != flight.Unstopped || l.work.mixed {
+	if l.Work.Flight.Block != flight.BlockChained || !s.txn.Open() || l.Work.Flight.Stop != flight.Unstopped || l.Work.Mixed {
 		return
 	}
 	modes, err := l.Ask(relay.Query{SQL: unchainSQL})
@@ -40,14 +40,14 @@ func (s *session) unchain() {
 			s.txn.Mend()
 			return
 		}
-		if _, err = l.Ask(relay.Query{SQL: l.work.rechain, Verbatim: true}); err == nil {
+		if _, err = l.Ask(relay.Query{SQL: l.Work.Rechain, Verbatim: true}); err == nil {
 			modes, err = l.Ask(relay.Query{SQL: unchainSQL})
 		}
 	}
 	access := map[string]string{"on": " READ ONLY", "off": " READ WRITE"}[modes[1][0]]
 	deferrable := map[string]string{"on": " DEFERRABLE", "off": " NOT DEFERRABLE"}[modes[2][0]]
 	origin := txn.Reopened
-	if l.work.rechain == chainAgain {
+	if l.Work.Rechain == chainAgain {
 		origin = txn.Chained
 	}
 	s.deferBegin("BEGIN ISOLATION LEVEL "+modes[0][0]+access+deferrable, origin)

@@ -34,15 +34,15 @@ func (s *session) copyIn(o *relay.Op) error {
 	s.wake()
 	if pumpErr := <-done; pumpErr != nil {
 		l.Broken = pumpErr
-		s.noteCutShort(o)
+		s.link.NoteCutShort(o)
 		return s.in.Explain(pumpErr)
 	}
 	if err != nil {
 		return err
 	} else if p.OwesReady() {
-		l.work.flight.Copy = flight.CopySynced
+		l.Work.Flight.Copy = flight.CopySynced
 	} else if typ := p.Stray(); typ != 0 { // the server would end the session
-		l.work.flight.Fail(l.Ops.Pending(), &s.txn)
+		l.Work.Flight.Fail(l.Ops.Pending(), &s.txn)
 		s.out = wire.Errorf("08P01", "unexpected message type 0x%02X during COPY from stdin", typ).Append(s.out)
 		return wire.Fatalf("08P01", "terminating connection because protocol synchronization was lost")
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/flight"
+	"github.com/pgcarpool/pgcarpool/internal/session/link"
 )
 
 // A Query from BEGIN to COMMIT has no place for beforeCommit. So where that may spare a read the wait for an absent
@@ -28,10 +29,10 @@ func (s *session) cutCommit() bool {
 func (s *session) forwardCutCommit() error {
 	if err := s.link.Exchange(); err != nil {
 		return err
-	} else if !s.txn.Open() || s.link.work.flight.Stop != flight.Unstopped {
+	} else if !s.txn.Open() || s.link.Work.Flight.Stop != flight.Unstopped {
 		return s.conclude()
 	}
-	s.link.work.flight, s.link.CaughtUp = inFlight{Request: flight.Request{Stage: flight.AtMessage}}, false
+	s.link.Work.Flight, s.link.CaughtUp = link.InFlight{Request: flight.Request{Stage: flight.AtMessage}}, false
 	s.query.SQL, s.query.Classified = []byte("COMMIT"), false
 	return s.forwardQuery(false, false)
 }

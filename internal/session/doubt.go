@@ -24,8 +24,8 @@ type doubt struct {
 // doubtState closes a lost backend that may have had state after all, and returns the session's doom.
 func (s *session) doubtState() error {
 	l := s.link
-	d := doubt{l.Broken, l.work.reach.ToRefresh(), s.doubtedSince()}
-	s.link.sequences.Lose()
+	d := doubt{l.Broken, l.Work.Reach.ToRefresh(), s.link.DoubtedSince()}
+	s.link.Sequences.Lose()
 	s.discard()
 	return d
 }

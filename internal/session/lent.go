@@ -9,6 +9,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/check"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/link"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
@@ -68,11 +69,7 @@ func (s *session) chooseLoan(n *need, pins bool) {
 // fitsLoan reports whether a text shows no loan, and leaves room to confirm that before it commits.
 func (s *session) fitsLoan(text *classify.Summary, v *plain.Verdict, inBlock bool) bool {
 	staysOpen := (text.Opens || inBlock) && !text.Has(classify.Commit, classify.Rollback)
-	return !s.env.Loan.Shows(v) && (staysOpen || !mayRunCode(text, v.Kinds) || commitsAtSync(text) && (s.link == nil || !s.link.work.mixed))
-}
-
-func mayRunCode(text *classify.Summary, kinds plain.Kinds) bool {
-	return text.Runs || text.Analysed || text.Has(classify.Copy, classify.Execute) || kinds.Has(plain.RunsCode|plain.Writes|plain.Definitions|plain.Temporary)
+	return !s.env.Loan.Shows(v) && (staysOpen || !link.MayRunCode(text, v.Kinds) || link.CommitsAtSync(text) && (s.link == nil || !s.link.Work.Mixed))
 }
 
 // refusesLoan fails a statement that must not run on a lent backend, if it is on one.
@@ -81,9 +78,9 @@ func (s *session) refusesLoan(text *classify.Summary, v *plain.Verdict) bool {
 	if loan == nil || !s.env.Lent && s.advice.Unfit() {
 		return false
 	}
-	fits := s.fitsLoan(text, v, s.inBlock())
+	fits := s.fitsLoan(text, v, s.link.InBlock())
 	if loan.Resets(&v.State) {
-		fits = fits && !l.work.mixed && loan.MayRestore(text, v, l.work.reach.Runs || !s.inBlock()) && (!text.Has(classify.DiscardAll) || s.holds != 0)
+		fits = fits && !l.Work.Mixed && loan.MayRestore(text, v, l.Work.Reach.Runs || !s.link.InBlock()) && (!text.Has(classify.DiscardAll) || s.holds != 0)
 	}
 	if !fits && !v.Unread && (l.Bound || v.Kinds.Has(plain.RunsCode) && text.Plannable && text.Count == 1) { // such code is likely to come in a transaction too
 		s.advice.NoteUnfit()
@@ -94,86 +91,31 @@ func (s *session) refusesLoan(text *classify.Summary, v *plain.Verdict) bool {
 	return !fits && s.env.Lent
 }
 
-// lentWork is what a transaction on a lent backend still needs.
-type lentWork struct {
-	unvetted bool // a statement has run, and its proof is yet to be confirmed
-
-	admitted, ran []plain.Default // the resets of the last statement, before and after it has run, until they are completed
-
-	portal    string            // of the last Bind
-	executing *classify.Summary // its statement, if the Execute that is being forwarded is known to be of that
-	strays    bool              // a reset has been bound, and not executed at once
-}
-
-// noteLentBind follows the admission of a Bind.
-func (s *session) noteLentBind(portal []byte) {
-	if s.env.Lent {
-		s.link.work.lent.portal = string(portal)
-	}
-}
-
-// admitLent takes the resets of a statement that is admitted.
-func (s *session) admitLent(v *plain.Verdict) {
-	if w := &s.link.work.lent; s.env.Lent {
-		w.strays, w.admitted = w.strays || len(w.admitted) > 0, v.Defaults
-	}
-}
-
 // leadUpToLentExecute takes a portal, and the statement of a Bind that came just before it, or nil. The node does not know what most other portals hold.
 func (s *session) leadUpToLentExecute(portal []byte, bound *prepared.Statement) {
-	w := &s.link.work.lent
-	if w.executing = nil; !s.env.Lent {
+	w := &s.link.Work.Lent
+	if w.Executing = nil; !s.env.Lent {
 		return
-	} else if bound != nil && string(portal) == w.portal {
-		w.executing = bound.Summary
-	} else if w.strays || len(w.admitted) > 0 {
+	} else if bound != nil && string(portal) == w.Portal {
+		w.Executing = bound.Summary
+	} else if w.Strays || len(w.Admitted) > 0 {
 		s.advice.NoteUnfit()
 		s.link.Fail(sqlerr.Lent())
 	}
-}
-
-// noteLentRun takes a text that is about to run, and its resets. It is nil for a FunctionCall, or an unknown portal.
-func (s *session) noteLentRun(text *classify.Summary) {
-	if w, reached := &s.link.work.lent, &s.link.work.reach; s.env.Lent {
-		text, w.executing = cmp.Or(text, w.executing), nil
-		resumes := text != nil && (reached.Runs || mayRunCode(text, reached.Kinds)) && !endsTransaction(text) && !text.Early // as FETCH does
-		w.unvetted = w.unvetted || text == nil || mayRunCode(text, 0) || resumes
-		w.ran, w.admitted = w.admitted, nil
-	}
-}
-
-// restoreLent completes the resets of the statement that has just run. within says that its pipeline goes on.
-func (s *session) restoreLent(within bool) error {
-	l := s.link
-	resets := l.work.lent.ran
-	if l.work.lent.ran = nil; len(resets) == 0 || !within && (s.txn.Failed() || s.txn.Idle() && l.work.failed) {
-		return nil
-	}
-	restore := func() {
-		for _, sql := range s.env.Loan.RestoringSQL(resets) {
-			l.Run(sql)
-		}
-	}
-	if within {
-		restore()
-		return nil
-	}
-	_, err := l.Ask(relay.Query{Queue: restore})
-	return err
 }
 
 // vetLent confirms the proofs of what has run on a lent backend, and returns the error for the client if they do not hold.
 // ask runs a query in its transaction.
 func (s *session) vetLent(ask func(sql string) ([][]string, error)) (*wire.Error, error) {
 	l := s.link
-	l.work.lent.unvetted = false
+	l.Work.Lent.Unvetted = false
 	rows, err := ask(check.PeekSQL)
-	if err != nil || l.check.HoldsSoFar(rows, s.catalog.Database) {
+	if err != nil || l.Check.HoldsSoFar(rows, s.catalog.Database) {
 		return nil, err
 	}
-	verdicts := l.work.reach.ToRefresh()
+	verdicts := l.Work.Reach.ToRefresh()
 	patience := s.m.pool.Patience(pool.Lookup)
-	if l.precious { // there may be no other backend
+	if l.Precious { // there may be no other backend
 		patience = asideTimeout
 	}
 	changed, err := s.catalog.Refresh(s.asideFor(patience), plain.Now(), verdicts)
@@ -183,7 +125,7 @@ func (s *session) vetLent(ask func(sql string) ([][]string, error)) (*wire.Error
 	unspelt := func(v *plain.Verdict) bool {
 		return s.env.Loan.Shows(v) || s.env.Loan.Resets(&v.State) && reach.RestsOnDefinitions(v)
 	}
-	if err != nil || l.work.reach.IsFull() || slices.ContainsFunc(verdicts, unspelt) {
+	if err != nil || l.Work.Reach.IsFull() || slices.ContainsFunc(verdicts, unspelt) {
 		return sqlerr.Lent(), nil
 	} else if !changed {
 		return nil, nil
@@ -197,7 +139,7 @@ func (s *session) vetLent(ask func(sql string) ([][]string, error)) (*wire.Error
 // vetLentWithin is for a request that has yet to end.
 func (s *session) vetLentWithin() error {
 	l := s.link
-	if !l.work.lent.unvetted {
+	if !l.Work.Lent.Unvetted {
 		return nil
 	}
 	refusal, err := s.vetLent(func(sql string) ([][]string, error) { return l.Ask(relay.Query{SQL: sql, Place: relay.Behind}) })
@@ -215,14 +157,14 @@ func (s *session) vetLentInBlock() error {
 		return nil
 	}
 	var refusal *wire.Error
-	err := s.restoreLent(false)
-	if err == nil && l.work.lent.unvetted && s.txn.Open() {
+	err := s.link.RestoreLent(false)
+	if err == nil && l.Work.Lent.Unvetted && s.txn.Open() {
 		refusal, err = s.vetLent(func(sql string) ([][]string, error) {
 			return l.Ask(relay.Query{Queue: func() { l.Run(sql) }})
 		})
 	}
 	if sqlerr.IsRefusal(err) { // which has failed the block
-		s.out, l.work.failed = sqlerr.From(err).Append(s.out), true
+		s.out, l.Work.Failed = sqlerr.From(err).Append(s.out), true
 		return nil
 	} else if refusal == nil {
 		return err

@@ -73,10 +73,6 @@ func (s *session) deliverNotifications(ctx context.Context) error {
 	return s.listener.Deliver(ctx, &s.out, s.env.Param("client_encoding"), s.Flush)
 }
 
-func (l *link) mayHaveNotified() bool {
-	return l.work.reach.Kinds.Has(plain.Notifies) || !l.risk(l.check.Passed()).Holds()
-}
-
 // hearOut is for a newly leased backend. As in catchUpNotifications, statement_timeout does not end its wait.
 // leasing is the context of the wait for a backend.
 func (s *session) hearOut(leasing context.Context, held *pool.Lease) error {
@@ -85,26 +81,26 @@ func (s *session) hearOut(leasing context.Context, held *pool.Lease) error {
 	}
 	ctx, stop := s.signals.Patience(0)
 	defer stop()
-	return s.link.listening.HearOut(ctx, &s.listener, func() bool { return !held.Irreplaceable(leasing) })
+	return s.link.Listening.HearOut(ctx, &s.listener, func() bool { return !held.Irreplaceable(leasing) })
 }
 
 // lendChannels has an idle backend listen on the session's channels.
 func (s *session) lendChannels() error {
 	l := s.link
-	if !s.listener.HasListened() || l.listening.Lent != nil {
+	if !s.listener.HasListened() || l.Listening.Lent != nil {
 		return nil
 	}
-	err := l.listening.Lend(&s.listener)
-	if len(l.listening.Lent) > 0 {
-		l.work.reach.Kinds |= plain.Channels
+	err := l.Listening.Lend(&s.listener)
+	if len(l.Listening.Lent) > 0 {
+		l.Work.Reach.Kinds |= plain.Channels
 	}
 	return err
 }
 
 // settleChannels moves the lease's changes to the hub, and leaves the backend with no channel.
 func (s *session) settleChannels() error {
-	b := &s.link.listening
-	if s.holds &^= carry.Unmarked; b.Lent == nil && !s.link.work.reach.Kinds.Has(plain.Channels) {
+	b := &s.link.Listening
+	if s.holds &^= carry.Unmarked; b.Lent == nil && !s.link.Work.Reach.Kinds.Has(plain.Channels) {
 		return nil
 	}
 	s.m.metrics.Probes.Channels.Inc()
@@ -145,11 +141,11 @@ func (s *session) pinUnmarked() bool {
 
 // receiveNotification takes one from the backend. Where the hub has none for the client, they need not pile up behind a reply that is held back.
 func (s *session) receiveNotification(body []byte) (err error) {
-	b := &s.link.listening
+	b := &s.link.Listening
 	if b.Receive(body); b.Lent == nil && len(b.Received) > output.MaxWhole {
 		var earlier []byte
 		earlier, s.out = listen.Sift(s.out)
-		s.link.work.flight.Noticed = 0
+		s.link.Work.Flight.Noticed = 0
 		_, err = s.Write(append(earlier, b.TakeReceived(&s.listener)...))
 	}
 	return err

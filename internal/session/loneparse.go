@@ -31,6 +31,6 @@ func (s *session) forfeitsPlace(held *pool.Lease, n *need) bool {
 // parseMayWait tries a statement on an idle backend, and reports whether its Parse may wait for a lock.
 func (s *session) parseMayWait(st *prepared.Statement) bool {
 	const codeDenied = "42501" // perhaps the timeout itself
-	err := s.link.statements.Try(st.SQL, st.Params(), true)
+	err := s.link.Statements.Try(st.SQL, st.Params(), true)
 	return err != nil && (!sqlerr.IsRefusal(err) || sqlerr.From(err).Class() != "42" && sqlerr.From(err).Class() != "22" || wire.HasCode(err, codeDenied))
 }

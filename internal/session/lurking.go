@@ -28,7 +28,7 @@ func (s *session) noteLurking() {
 	}
 	if s.holds&(carry.Owns|carry.Temporary|carry.Unread) == 0 {
 		s.lurking = nothingLurks
-	} else if s.lurking == nothingLurks && slices.ContainsFunc(s.link.work.reach.Verdicts, attaches) {
+	} else if s.lurking == nothingLurks && slices.ContainsFunc(s.link.Work.Reach.Verdicts, attaches) {
 		s.lurking = mayLurk
 	}
 }

@@ -37,8 +37,8 @@ func (s *session) takeOwnBackend() error {
 	s.m.metrics.OwnBackends.Given.Inc()
 	s.holds, s.listener.Told = carry.OwnBackend, s.link.Conn.PID
 	s.env.Named = settings.Set{} // the server itself resets it to that
-	s.link.withdraw()
-	if err := s.link.defaults.Read(&s.link.Line); err != nil {
+	s.link.Withdraw()
+	if err := s.link.Defaults.Read(&s.link.Line); err != nil {
 		return sqlerr.From(err)
 	}
 	return s.save()

@@ -6,6 +6,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/link"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -16,8 +17,8 @@ import (
 
 // noteUsualNames follows a transaction, before its settings are read back.
 func (s *session) noteUsualNames() {
-	if s.madeNames() {
-		s.catalog.NoteUsualNames(slices.DeleteFunc(slices.Clone(s.link.work.reach.Locals), func(name string) bool { return !settings.IsCustom(name) }))
+	if s.link.MadeNames() {
+		s.catalog.NoteUsualNames(slices.DeleteFunc(slices.Clone(s.link.Work.Reach.Locals), func(name string) bool { return !settings.IsCustom(name) }))
 		s.hasItsNames = true
 	}
 }
@@ -44,8 +45,8 @@ func (s *session) mayLendNames() bool {
 // noteLentNames follows, once the request has its backend.
 func (s *session) noteLentNames(n need) {
 	if s.hasBegun = s.hasBegun || !s.txn.Between(); n.adapts {
-		s.link.foreignNames = false
-		s.link.work.lentNames = slices.Collect(s.link.Conn.Fitting(s.env.Settings).Outside(s.env.Settings))
+		s.link.ForeignNames = false
+		s.link.Work.LentNames = slices.Collect(s.link.Conn.Fitting(s.env.Settings).Outside(s.env.Settings))
 	}
 }
 
@@ -81,12 +82,12 @@ func (s *session) settleNames(typ byte, body []byte) {
 		return
 	case s.txn.Failed() && n.first != nil && s.summaryOf(n.first).Count > 0 && !n.first.Summary.Recovers(): // the server refuses all of it, in its own words
 		return
-	case typ == wire.MsgQuery && n.first != nil && endsTransaction(s.summaryOf(n.first)) && !n.first.Summary.Opens:
+	case typ == wire.MsgQuery && n.first != nil && link.EndsTransaction(s.summaryOf(n.first)) && !n.first.Summary.Opens:
 		return
 	}
 	want, presumed := s.presume(n, s.proveFirst(n))
 	if s.hasItsNames = true; l.Conn.Suits(want) && !s.txn.Failed() {
-		l.work.lentNames, l.work.presumed = nil, presumed
+		l.Work.LentNames, l.Work.Presumed = nil, presumed
 		return
 	}
 	if s.abandon(); s.txn.Failed() {
@@ -103,6 +104,6 @@ func (s *session) accountForLocals() {
 		v := s.resolve(st, nil)
 		s.account(st.Summary, v)
 		s.notePlans(st.Summary, v)
-		s.noteAdjusts(st.Summary, v)
+		s.link.NoteAdjusts(st.Summary, v)
 	}
 }

@@ -3,35 +3,21 @@ package session
 import (
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
-	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/link"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
-	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/residue"
 )
 
 // A statement may meet projections that its backend has read for another client. Those are vetted once it has run, and before it commits.
 
-// lasts is what a commit makes final.
-const lasts = reach.Stores | reach.Lasting | plain.Notifies
-
-// commitsUnasked reports whether a text may write and commit, and leave no place for that.
-func (s *session) commitsUnasked(text *classify.Summary, v *plain.Verdict) bool {
-	staysOpen := (text.Opens || s.inBlock()) && !text.Has(classify.Commit)
-	return v.Kinds.Has(plain.ProjectsLate) || v.Kinds.Has(lasts) && !staysOpen && (!commitsAtSync(text) || s.link.work.mixed)
-}
-
-func commitsAtSync(text *classify.Summary) bool {
-	return text.Count == 1 && text.Plannable || text.Only() == classify.Execute
-}
-
 // writesByBorrowed reports whether a Query needs that place.
 func (s *session) writesByBorrowed(query *prepared.Statement) bool {
-	if !s.link.residue.HasCode() || !commitsAtSync(query.Summary) {
+	if !s.link.Residue.HasCode() || !link.CommitsAtSync(query.Summary) {
 		return false
 	}
 	v := s.resolve(s.executedBy(query), nil)
-	return v.Kinds.Has(lasts) && s.link.residue.Borrowed(v, &s.history) != nil
+	return v.Kinds.Has(link.Lasts) && s.link.Residue.Borrowed(v, &s.history) != nil
 }
 
 // areCurrent asks the server. Sessions that ask at the same time share the answer.
@@ -43,9 +29,9 @@ func (s *session) areCurrent(rows *plain.Verdict, ask catalog.Ask) bool {
 // vet fails a transaction whose statements have been answered, unless what they have borrowed is current.
 func (s *session) vet() bool {
 	l := s.link
-	current := s.areCurrent(l.work.borrowed, s.aside())
-	if l.work.borrowed = nil; !current {
-		l.residue.Spoil(residue.OldProjection)
+	current := s.areCurrent(l.Work.Borrowed, s.aside())
+	if l.Work.Borrowed = nil; !current {
+		l.Residue.Spoil(residue.OldProjection)
 		l.Fail(residue.OldProjection.Refusal())
 	}
 	return current
@@ -53,7 +39,7 @@ func (s *session) vet() bool {
 
 // vetBeforeCommit is for a request that has yet to end.
 func (s *session) vetBeforeCommit() error {
-	if err := s.vetLentWithin(); err != nil || s.link.work.borrowed == nil {
+	if err := s.vetLentWithin(); err != nil || s.link.Work.Borrowed == nil {
 		return err
 	} else if err := s.link.CatchUp(); err != nil {
 		return err
@@ -65,7 +51,7 @@ func (s *session) vetBeforeCommit() error {
 
 // vetInBlock is for one that has left a block open.
 func (s *session) vetInBlock() error {
-	if s.link.work.borrowed == nil || !s.txn.Open() || s.vet() {
+	if s.link.Work.Borrowed == nil || !s.txn.Open() || s.vet() {
 		return nil
 	}
 	s.link.Sync(relay.Hidden())

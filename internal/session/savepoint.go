@@ -44,7 +44,7 @@ func (s *session) answerDeallocate(st *prepared.Statement) (done bool) {
 		return false
 	}
 	if l := s.link; l != nil { // it is pinned
-		l.withdraw()
+		l.Withdraw()
 		if _, err := l.Ask(relay.Query{SQL: "DEALLOCATE ALL", Verbatim: true}); err != nil {
 			return false
 		}

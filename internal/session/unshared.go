@@ -49,8 +49,8 @@ func (s *session) relayNotifications() {
 		return
 	}
 	l := s.link
-	l.heard = append(l.heard, s.link.listening.TakeReceived(&s.listener)...)
+	l.Heard = append(l.Heard, s.link.Listening.TakeReceived(&s.listener)...)
 	if !s.txn.Deferred() && s.txn.Idle() {
-		s.out, l.heard = append(s.out, l.heard...), nil
+		s.out, l.Heard = append(s.out, l.Heard...), nil
 	}
 }
