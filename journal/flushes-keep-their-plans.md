@@ -13,7 +13,7 @@ It then planned and stamped all of its tables again. With nine triggers among 36
 | The types of `NEW` and `OLD` | The table's version |
 | Literals under a zone or style | A backend's settings: rows that run a function share a flush only with their own zone and styles |
 | A collation, a name in a string, a view's owner, the result of an `IMMUTABLE` function | Nothing. Such a function keeps the old rule |
-| The right to a built-in function that only a cast folds | Nothing, as before, but now for a minute in place of a second |
+| The right to a built-in function that no text names, as one that a cast folds | [A look for any change to a function](bugs/flush-plan-outlived-the-right-to-a-cast.md) |
 
 | Option | Verdict |
 |---|---|

@@ -75,6 +75,9 @@ func TestFlushKeepsNoPlanOfABranchPastAChange(t *testing.T) {
 		"a type's schema":     {"n := 1::hr.amount", revoke},
 		"an inlined function": {"n := raised()", revoke},
 		"a policy":            {"SELECT v INTO n FROM secret WHERE k = 1", revoke},
+		"a cast's function":   {"n := 2.5", "REVOKE ALL ON FUNCTION int4(numeric) FROM PUBLIC"},
+		"a type's output":     {"n := length(point(1, 2)::text)", "REVOKE ALL ON FUNCTION point_out FROM PUBLIC"},
+		"a built-in's call":   {"n := log10(100.0)", "REVOKE ALL ON FUNCTION log(numeric, numeric) FROM PUBLIC"},
 		"a label":             {"INSERT INTO u VALUES ('active')", "ALTER TYPE state RENAME VALUE 'active' TO 'old'"},
 	}, func(t *testing.T, c struct{ branch, change string }) {
 		t.Parallel()

@@ -30,6 +30,7 @@ func (p *program) conclude(tables []*Table, onRow func(*program, *step) error) {
 		t := tables[0]
 		p.databaseCheck, last, at = t.databaseCheck, p.backend.constant(t.checkedReport), step{role: forCheck, table: t}
 	}
+	p.testPlans()
 	for _, t := range tables {
 		p.check(t, readStamp)
 	}
