@@ -1,8 +1,8 @@
-// Package socket reads and writes small messages without telling the scheduler.
+// Package socket reads and writes messages without telling the scheduler.
 //
 // Go announces each system call, in case it blocks. On a node that was idle, that wakes the runtime's monitor
 // thread, which costs a lone client's query more than all the proxy's own work. A socket's calls never block.
-// Bulk data still goes the ordinary way, since long work may follow it, which the monitor must see.
+// Now and then bulk data still goes the ordinary way, since long work may come with it, which the monitor must see.
 package socket
 
 import (
@@ -14,8 +14,8 @@ import (
 	"time"
 )
 
-// bulk is the size from which data goes the ordinary way.
-const bulk = 1 << 10
+// bulk is how many bytes go in one direction before a call goes the ordinary way. The monitor that this wakes costs as much as a few rows do.
+const bulk = 256 << 10
 
 // Polled is a socket that the runtime polls.
 type Polled interface {
@@ -37,6 +37,17 @@ type transfer struct {
 	p   []byte
 	n   int // of the last call
 	err error
+
+	moved int // since the last ordinary call
+}
+
+// isBulk counts bytes, and reports whether the next call should go the ordinary way.
+func (t *transfer) isBulk(bytes int) bool {
+	if t.moved += bytes; t.moved < bulk {
+		return false
+	}
+	t.moved = 0
+	return true
 }
 
 // NewStream returns the Stream of conn.
@@ -65,7 +76,7 @@ func (s *Stream) Read(p []byte) (n int, err error) {
 	t := &s.in
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.n >= bulk || len(p) == 0 {
+	if t.isBulk(t.n) || len(p) == 0 {
 		return s.readOrdinarily(p)
 	}
 	t.p = p
@@ -94,7 +105,7 @@ func (s *Stream) Write(p []byte) (int, error) {
 	t := &s.out
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.n = 0; len(p) < bulk {
+	if t.n = 0; !t.isBulk(len(p)) {
 		t.p = p
 		err := s.raw.Write(t.try)
 		if t.p = nil; err != nil || t.n == len(p) {

@@ -40,7 +40,7 @@ func TestWritesOfAnySizeArriveWholeAndThenTheEnd(t *testing.T) {
 	go func() {
 		defer near.Close()
 		s := NewStream(near)
-		for rest, size := sent, 0; len(rest) > 0; size = (size + 7) % (2 * bulk) {
+		for rest, size := sent, 2*bulk; len(rest) > 0; size = (size + 7) % (2 << 10) {
 			n, err := s.Write(rest[:min(size, len(rest))])
 			if err != nil || n != min(size, len(rest)) {
 				t.Errorf("a write of %d gave %d and %v", size, n, err)

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pgcarpool/pgcarpool/internal/prefetch"
 	"github.com/pgcarpool/pgcarpool/internal/socket"
 )
 
@@ -25,7 +26,8 @@ type stream interface {
 // Conn is a TCP connection that can be docked. One goroutine owns it, and alone may call Read, Write and Stay.
 // Closing it or setting a deadline ends a stay.
 type Conn struct {
-	dock          *Dock
+	dock          *Dock // this and state are all that a Kick needs
+	state         atomic.Int32
 	local, remote net.Addr
 	unix          *unixStream // nil for TCP
 
@@ -36,13 +38,15 @@ type Conn struct {
 	closed bool
 
 	// While docked.
-	state    atomic.Int32
 	readable atomic.Bool
 	evicted  atomic.Bool
 	heard    time.Duration // when the dock last had an event of it
 	worker   Worker
 	unsent   []byte
-	left     chan any // ends the stay, with the worker's panic if it had one
+	input    prefetch.Span // where the last read would have gone
+	layer    prefetch.TLS  // if there is one
+	needs    prefetch.List // the worker's next call
+	left     chan any      // ends the stay, with the worker's panic if it had one
 }
 
 // Wrap takes tcp over.

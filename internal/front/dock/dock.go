@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/prefetch"
 )
 
 // Dock watches the sockets of docked connections.
@@ -19,7 +21,8 @@ type Dock struct {
 	done   chan struct{}
 
 	mu     sync.Mutex
-	berths map[int]*Conn // by descriptor
+	berths []*Conn // by descriptor; it never shrinks
+	docked int
 }
 
 // event says that a socket has input, or has been closed by its peer.
@@ -34,7 +37,7 @@ func New() (*Dock, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make a poller for clients: %w", err)
 	}
-	d := &Dock{poller: p, done: make(chan struct{}), berths: map[int]*Conn{}}
+	d := &Dock{poller: p, done: make(chan struct{})}
 	go d.watch()
 	return d, nil
 }
@@ -44,13 +47,14 @@ func (d *Dock) Close() {
 	d.poller.stop()
 	<-d.done
 	d.poller.close()
+	d.crew.close()
 }
 
 // Len returns the number of docked connections.
 func (d *Dock) Len() int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return len(d.berths)
+	return d.docked
 }
 
 func (d *Dock) watch() {
@@ -66,6 +70,9 @@ func (d *Dock) watch() {
 		pace.look(now)
 		ready = ready[:0]
 		d.mu.Lock()
+		for _, e := range events {
+			prefetch.Load(prefetch.Of(d.berths[e.fd]))
+		}
 		for _, e := range events {
 			// An event may be left from a descriptor's last owner. That only costs the new one a look.
 			if c := d.berths[e.fd]; c != nil {
@@ -90,14 +97,13 @@ func (d *Dock) serve(ready []*Conn) {
 		d.crew.add(ready...)
 		return
 	}
-	for _, c := range ready {
-		c.serve()
-	}
+	serveAll(ready)
 }
 
 func (d *Dock) add(c *Conn) error {
 	d.mu.Lock()
-	d.berths[c.fd] = c
+	d.berths = append(d.berths, make([]*Conn, max(0, c.fd+1-len(d.berths)))...)
+	d.berths[c.fd], d.docked = c, d.docked+1
 	d.mu.Unlock()
 	return d.poller.add(c.fd)
 }
@@ -106,5 +112,5 @@ func (d *Dock) remove(c *Conn) {
 	d.poller.remove(c.fd)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	delete(d.berths, c.fd)
+	d.berths[c.fd], d.docked = nil, d.docked-1
 }

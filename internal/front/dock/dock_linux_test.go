@@ -16,13 +16,17 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/prefetch"
 )
 
 type workerFunc func() bool
 
 func (f workerFunc) Work() bool { return f() }
 
-func stay(c *Conn, work workerFunc) error { return c.Stay(work) }
+func (workerFunc) Footprint(*prefetch.List) bool { return true }
+
+func stay(c *Conn, work workerFunc) error { return c.Stay(work, c) }
 
 func must(t *testing.T, err error) {
 	t.Helper()

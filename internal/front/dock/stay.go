@@ -1,13 +1,16 @@
 package dock
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pgcarpool/pgcarpool/internal/prefetch"
 	"github.com/pgcarpool/pgcarpool/internal/socket"
 )
 
@@ -30,14 +33,19 @@ const (
 type Worker interface {
 	// Work must not block, and must read until ErrNoInput to hear of more input.
 	Work() (stays bool)
+	// Footprint follows a call that stays, and adds the memory that the next will use. It reports whether that will read, and not write.
+	Footprint(*prefetch.List) (reads bool)
 }
 
 // Stay docks c, and returns when it is no longer docked. Meanwhile Work is called, once at a time, at first
 // and after each input or Kick. The stay ends when that returns false, and also when the peer closes, reads too slowly or sends very much.
-// It clears c's deadlines.
+// It clears c's deadlines. through is what the worker reads and writes: c, or TLS over that.
 //
 // Where c cannot be docked, as when descriptors are short, Stay returns at once. Its error is that of a Write.
-func (c *Conn) Stay(w Worker) error {
+func (c *Conn) Stay(w Worker, through net.Conn) error {
+	if layer, ok := through.(*tls.Conn); ok && c.layer == (prefetch.TLS{}) {
+		c.layer = prefetch.OfTLS(layer)
+	}
 	if !c.enter(w) {
 		return nil
 	}
@@ -122,6 +130,22 @@ func (c *Conn) mark() int32 {
 	}
 }
 
+// serveAll serves connections whose turn it has. While it serves one, the memory of the next is on its way.
+func serveAll(conns []*Conn) {
+	for _, c := range conns {
+		prefetch.Load(prefetch.Of(c))
+	}
+	for i, c := range conns {
+		if i == 0 {
+			c.needs.Load()
+		}
+		if i+1 < len(conns) {
+			conns[i+1].needs.Load()
+		}
+		c.serve()
+	}
+}
+
 // serve calls Work until no kick is left.
 func (c *Conn) serve() {
 	var fault any
@@ -137,15 +161,25 @@ func (c *Conn) serve() {
 		c.left <- fault
 	}()
 	for !stays && !c.evicted.Load() && c.worker.Work() && !c.evicted.Load() {
+		c.noteNeeds()
 		if stays = c.state.CompareAndSwap(working, resting); !stays {
 			c.state.Store(working)
 		}
 	}
 }
 
+func (c *Conn) noteNeeds() {
+	c.needs.Clear()
+	if c.needs.Add(c.layer.Both[:]...); c.worker.Footprint(&c.needs) {
+		c.needs.Add(c.input, c.layer.Read[0], c.layer.Read[1])
+	} else {
+		c.needs.Add(c.layer.Write[:]...)
+	}
+}
+
 // readDocked asks the kernel only if there may be input: a read that does not fill p has taken all.
 func (c *Conn) readDocked(p []byte) (int, error) {
-	if len(p) > maxRead {
+	if c.input = prefetch.Slice(p); len(p) > maxRead {
 		c.evicted.Store(true)
 	}
 	if c.evicted.Load() || !c.readable.Load() {
