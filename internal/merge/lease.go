@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/overhead"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/login"
@@ -111,6 +112,7 @@ func (e *Engine) withBackend(ctx context.Context, s scope, work func(*flush.Back
 	if err != nil {
 		return err
 	}
+	defer e.pool.Overhead().Since(overhead.Study, time.Now())
 	if panicked := e.planPanics.Run(func() { err = work(l.Backend) }); panicked != nil {
 		l.discard()
 		return panicked

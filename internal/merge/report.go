@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,7 +44,8 @@ const maxStats = 10_000
 
 // of returns the counts of a statement. When the log is full, it forgets those with the fewest rows.
 func (l *statsLog) of(login backend.Login, table, sql string) *shapeStats {
-	key := ShapeInfo{Database: login.Database, User: login.User, Table: table, Statement: withoutValues(sql)}
+	statement, _ := sqltext.Redact([]byte(sql), sqltext.Dialect{StandardStrings: true}) // lifting leaves some literals
+	key := ShapeInfo{Database: login.Database, User: login.User, Table: table, Statement: statement}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.byName == nil {
@@ -86,17 +86,4 @@ func (e *Engine) Shapes() []ShapeInfo {
 		}
 	}
 	return list
-}
-
-// withoutValues masks the literals that lifting leaves in a statement.
-func withoutValues(sql string) string {
-	var out strings.Builder
-	lexer, copied := sqltext.NewLexer([]byte(sql), sqltext.Dialect{StandardStrings: true}), 0
-	for t := lexer.Next(); t.Kind != sqltext.EOF; t = lexer.Next() {
-		if t.Kind == sqltext.String || t.Kind == sqltext.BitString || t.Kind == sqltext.Number || t.Kind == sqltext.Invalid {
-			out.WriteString(sql[copied:t.Start] + "?")
-			copied = t.End
-		}
-	}
-	return out.String() + sql[copied:]
 }

@@ -34,6 +34,15 @@ func (s *session) info() status.ClientInfo {
 
 func (s *session) setState(state status.State) { s.status.SetState(state, s.txn.InPipeline()) }
 
+func (s *session) beginMerging(sql []byte) {
+	s.status.BeginMerging(sql, s.env.Dialect, s.txn.InPipeline())
+}
+
+func (s *session) endMerging() { s.m.metrics.EndMerging(&s.status, s.txn.InPipeline(), s.info) }
+
+// Slowest lists the slowest merged requests of the last minutes.
+func (m *Manager) Slowest() []status.SlowRequest { return m.metrics.Slow.Slowest() }
+
 // Uncertain counts the clients that were told that an outcome is unknown.
 func (m *Manager) Uncertain() prometheus.Counter { return m.metrics.Ended.Uncertain }
 
@@ -71,6 +80,7 @@ func (m *Manager) sweep() {
 	}
 	m.mu.Unlock()
 
+	m.metrics.Slow.EndSecond()
 	for _, s := range slow {
 		if s.socket.Gone() {
 			s.abort()

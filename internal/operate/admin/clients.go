@@ -27,6 +27,8 @@ func (u *upstream) showClients(ctx context.Context) table {
 		spent("waiting_s", status.Waiting),
 		spent("active_s", status.Active),
 		spent("idle_in_transaction_s", status.IdleInTransaction),
+		text("statement", func(r row) string { statement, _ := r.Merging.Redacted(); return statement }),
+		text("comment", func(r row) string { _, comments := r.Merging.Redacted(); return comments }),
 	)...)
 }
 

@@ -17,7 +17,7 @@ func (a *Admin) handler() http.Handler {
 	mux.HandleFunc("/healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("/readyz", a.readyz)
 	mux.HandleFunc("/readyz/{upstream}", a.readyz)
-	mux.Handle("/metrics", promhttp.HandlerFor(prometheus.GathererFunc(a.gather), promhttp.HandlerOpts{}))
+	mux.Handle("/metrics", promhttp.HandlerFor(prometheus.GathererFunc(a.gather), promhttp.HandlerOpts{EnableOpenMetrics: true})) // only that has exemplars
 	mux.HandleFunc("/debug/pprof/", a.ifProfiling(pprof.Index))
 	mux.HandleFunc("/debug/pprof/profile", a.ifProfiling(pprof.Profile))
 	mux.HandleFunc("/debug/pprof/trace", a.ifProfiling(pprof.Trace))

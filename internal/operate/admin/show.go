@@ -125,9 +125,9 @@ func statsOf(name string, metric *dto.Metric) []stat {
 		pairs = append(pairs, fmt.Sprintf("%s=%s", label.GetName(), label.GetValue()))
 	}
 	labels := strings.Join(pairs, " ")
-	if h := metric.Histogram; h != nil {
-		n := float64(h.GetSampleCount())
-		return []stat{{name + "_count", labels, n}, {name + "_mean", labels, h.GetSampleSum() / max(n, 1)}}
+	if metric.Histogram != nil || metric.Summary != nil {
+		s := spentIn(metric)
+		return []stat{{name + "_count", labels, s.count}, {name + "_mean", labels, s.seconds / max(s.count, 1)}}
 	}
 	return []stat{{name, labels, cmp.Or(metric.GetCounter().GetValue(), metric.GetGauge().GetValue())}}
 }

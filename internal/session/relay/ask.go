@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/overhead"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
@@ -22,6 +23,7 @@ type Query struct {
 	Queue func()
 
 	Place Place
+	For   overhead.Kind // in the metrics
 
 	Catalog  bool // it reads definitions. So it runs under catalog.Shield, and the backend needs a new mark
 	Timed    bool // the client's statement_timeout stays, because the query reads that or waits for the client's locks
@@ -78,16 +80,20 @@ var errSilent = errors.New("the server has not answered a query of pgcarpool's o
 // Outside a transaction it lifts the client's statement_timeout, waits for no safe snapshot, and is repeated if
 // a late cancel hits it. Inside one it changes no setting, and its failure is that of the transaction.
 func (l *Line) Ask(q Query) ([][]string, error) {
+	if q.Catalog {
+		q.For = overhead.Catalog
+	}
 	switch q.Place {
 	case Between:
 		return l.insist(&q)
-	case Behind:
+	case Behind: // its time is the client's
 		return l.within(q.SQL)
 	}
 	if err := l.CatchUp(); err != nil {
 		return nil, err
 	}
 	if q.Place == Within {
+		defer l.book(&q, time.Now())
 		return l.within(q.SQL)
 	}
 	rows, err := l.insist(&q)
@@ -101,6 +107,9 @@ func (l *Line) Ask(q Query) ([][]string, error) {
 	return nil, l.CatchUp()
 }
 
+// AskFor books all queries that name no purpose to one, until it is called with overhead.Other.
+func (l *Line) AskFor(kind overhead.Kind) { l.asksFor = kind }
+
 // Ping has an idle backend answer a Sync. It fails only if that is lost.
 func (l *Line) Ping() error {
 	if _, err := l.Ask(Query{Once: true}); l.Broken != nil {
@@ -109,7 +118,10 @@ func (l *Line) Ping() error {
 	return nil
 }
 
+func (l *Line) book(q *Query, began time.Time) { l.Overhead.Since(cmp.Or(q.For, l.asksFor), began) }
+
 func (l *Line) insist(q *Query) (rows [][]string, err error) {
+	defer l.book(q, time.Now())
 	alone := l.Txn.Idle()
 	for tries, began := 1, time.Now(); ; tries++ {
 		rows, err = l.try(q, alone)

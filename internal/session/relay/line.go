@@ -16,6 +16,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/overhead"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/interrupt"
@@ -58,16 +59,18 @@ type Line struct {
 	ParsedOwn bool // the node has queued a Parse of its own since the client's last Execute
 	CaughtUp  bool // the backend has answered part of the request, and was then idle
 
-	names    []byte // backs the ops' names
+	asksFor  overhead.Kind // see AskFor
+	names    []byte        // backs the ops' names
 	watchdog watchdog
 	trial    trial
 }
 
 // Client is the side of whoever has the backend.
 type Client struct {
-	Txn     *txn.State
-	Signals *interrupt.Signals
-	Replies Replies
+	Txn      *txn.State
+	Signals  *interrupt.Signals
+	Replies  Replies
+	Overhead *overhead.Meter
 }
 
 // Replies takes the server's replies.

@@ -17,6 +17,7 @@ type Metrics struct {
 	Spoiled     *prometheus.CounterVec
 	owners      *prometheus.CounterVec
 	Replays     prometheus.Observer
+	Slow        Slow
 	Sharing     share.Counters
 	OwnBackends struct{ Given, Refused prometheus.Counter }
 	Probes      struct{ Catalog, Sequences, Settings, Channels, Holds, Sweeps prometheus.Counter }
@@ -55,6 +56,11 @@ func NewMetrics(reg prometheus.Registerer, logins int) *Metrics {
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
 		}),
 	}
+	m.Slow.seconds = f.NewHistogram(prometheus.HistogramOpts{
+		Name:    "pgcarpool_slowest_merged_seconds",
+		Help:    "The slowest merged request of each second. An exemplar has the trace in its comment.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 2, 18), // up to lastBucket
+	})
 	probes := f.NewCounterVec(prometheus.CounterOpts{
 		Name: "pgcarpool_session_probes_total",
 		Help: "Queries that read what a client's statements left on a backend.",

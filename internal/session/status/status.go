@@ -23,6 +23,7 @@ type ClientInfo struct {
 	Connected   time.Time
 	PinReason   string // empty unless the session keeps a backend to itself
 	PinnedSince time.Time
+	Merging     Text // empty unless a request is being merged
 }
 
 // State is what a session is doing.
@@ -51,6 +52,7 @@ type Status struct {
 	backend     atomic.Uint32
 	application atomic.Pointer[string]
 	pin         atomic.Pointer[pin]
+	merging     merging
 
 	passing plain.Moment // when its present request first wanted a backend, or zero
 	series  *series      // nil until a request has passed through
@@ -111,7 +113,7 @@ func (s *Status) Unpin() { s.pin.Store(nil) }
 
 // Fill completes a snapshot that has the facts of the client's login.
 func (s *Status) Fill(info ClientInfo) ClientInfo {
-	info.State, info.BackendPID = s.State(), s.backend.Load()
+	info.State, info.BackendPID, info.Merging = s.State(), s.backend.Load(), s.merging.copy()
 	for i := range info.Spent {
 		info.Spent[i] = time.Duration(s.spent[i].Load())
 	}

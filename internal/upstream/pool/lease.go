@@ -40,6 +40,7 @@ func (l *Lease) end(reuse bool) {
 	now := time.Now()
 	l.change(func(s *ledger.Slot) {
 		l.slot = nil
+		l.pool.metrics.countLease(s)
 		if reuse && s.Returns() && l.Conn.Recycle() {
 			l.pool.stepAt(ledger.Release{Slot: s}, now)
 		} else {

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pgcarpool/pgcarpool/internal/overhead"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 )
 
@@ -12,6 +13,7 @@ type metrics struct {
 	dials     *prometheus.CounterVec
 	refusals  *prometheus.CounterVec
 	evictions prometheus.Counter
+	overhead  *overhead.Meter
 }
 
 var reasons = [...]string{ledger.TimedOut: "timeout", ledger.LoginRefused: "login", ledger.NoPin: "pin"}
@@ -19,6 +21,18 @@ var reasons = [...]string{ledger.TimedOut: "timeout", ledger.LoginRefused: "logi
 func (m *metrics) countRefusal(why ledger.Reason) {
 	if why != ledger.Uncounted {
 		m.refusals.WithLabelValues(reasons[why]).Inc()
+	}
+}
+
+// Overhead measures the node's own round trips to this upstream.
+func (p *Pool) Overhead() *overhead.Meter { return p.metrics.overhead }
+
+// countLease takes a lease that is ending.
+func (m *metrics) countLease(s *ledger.Slot) {
+	if s.Class() == Lookup {
+		m.overhead.Since(overhead.Lookup, s.Since())
+	} else if s.Class() == Barrier {
+		m.overhead.Since(overhead.Barrier, s.Since())
 	}
 }
 
@@ -37,6 +51,7 @@ func (p *Pool) register(reg prometheus.Registerer) {
 		})
 	}
 
+	p.metrics.overhead = overhead.New(reg)
 	p.metrics.dials = counters("pgcarpool_backend_dials_total", "Attempts to log in to the database.",
 		"outcome", "opened", "refused", "full", "unreachable")
 	p.metrics.refusals = counters("pgcarpool_backend_refusals_total", "Requests that got no backend or no pin.",

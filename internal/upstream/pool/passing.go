@@ -2,13 +2,16 @@ package pool
 
 import (
 	"context"
+	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/overhead"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 )
 
 // logInWatched makes d's login, and finds out whether a default may have come and gone meanwhile.
 func (p *Pool) logInWatched(d *dial) (*backend.Conn, error) {
+	defer p.metrics.overhead.Since(overhead.Login, time.Now())
 	if d.Slot.Key().Own { // it sets all that bears on its queries
 		return p.logInOrRotate(d)
 	}
