@@ -216,6 +216,8 @@ func (p *Plan) observe(ctx context.Context, w *workload.Workload, o Observer) (*
 		return nil, err
 	}
 	r := &Result{Measurement: m, Nodes: byNode(logs[mainLoad], len(p.Proxy), p.Timing)}
+	r.Logins, r.Replies = phases(logs[mainLoad])
+	r.Tail = tailOf(logs[mainLoad], p.Timing, m.Summary.Latency(99), scenario.OtherWork(w))
 	if victim := slices.Index(p.Proxy, o.Victim); victim >= 0 {
 		r.Bystanders = bystanders(logs[mainLoad], victim, p.Timing)
 	}

@@ -17,6 +17,8 @@ type Result struct {
 	ClientHop, DatabaseHop *record.Summary
 	Bystanders             *Bystanders
 	Nodes                  []*record.Summary // of the clients that began on each
+	Logins, Replies        Phase
+	Tail                   Tail // the slowest 1%
 }
 
 // Bystanders are the clients that began on another node than the victim.
@@ -84,6 +86,9 @@ func (r *Result) String() string {
 			fmt.Fprintf(&text, " %s/%s", scenario.Milliseconds(s.Latency(50)), scenario.Milliseconds(s.Latency(99)))
 		}
 		text.WriteString("\n")
+	}
+	if len(r.Logins) > 0 {
+		fmt.Fprintf(&text, "  logins done: %v\n  last replies: %v\n  slowest 1%%: %v\n", r.Logins, r.Replies, r.Tail)
 	}
 	if r.Bystanders != nil {
 		fmt.Fprintf(&text, "  %v\n", r.Bystanders)

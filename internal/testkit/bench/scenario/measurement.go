@@ -62,13 +62,18 @@ func (m *Measurement) Assess(ctx context.Context, url string, w *workload.Worklo
 	beside.Go(func() { m.Timeline = t.Intervals(logs, exclude) })
 	beside.Go(func() {
 		m.Apart.Bad = record.SummarizeAll(logs, t.WarmUp, end, exclude, func(_ record.Token, a *record.Attempt) bool { return a.Outcome == record.Failed })
-		m.Apart.Other = record.SummarizeAll(logs, t.WarmUp, end, exclude, func(token record.Token, a *record.Attempt) bool {
-			row := w.Row(token, a.Due)
-			return row.Kind == workload.Select || row.InTransaction
-		})
+		m.Apart.Other = record.SummarizeAll(logs, t.WarmUp, end, exclude, OtherWork(w))
 	})
 	m.Audit, err = audit.Check(ctx, url, w, logs...)
 	return err
+}
+
+// OtherWork picks a workload's selects and transactions.
+func OtherWork(w *workload.Workload) record.Filter {
+	return func(token record.Token, a *record.Attempt) bool {
+		row := w.Row(token, a.Due)
+		return row.Kind == workload.Select || row.InTransaction
+	}
 }
 
 // Intervals summarizes each interval of the measured time, if the timing has any.
