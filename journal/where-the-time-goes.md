@@ -12,3 +12,55 @@ That says nothing of the nodes.
 Written before they were started. With a real network between clients, nodes, primary and standby, how far is a request from the least time that its three round trips need, and who is busy or waiting meanwhile?
 What do a killed node and a failover cost at that peak? Loopback hides the packets, which we expect to be most of a node's work, and on one machine the roles take each other's cores.
 The smallest cluster that answers it has 8 cores each for the primary and its standby, three nodes of 8 cores, thirteen more of 3, and eight load machines of 4.
+
+## The first table
+
+Build `800e7e40`, PostgreSQL 18.6, default settings, `carpoolbench fleet` with seed 801. One run for each column, and every audit was clean.
+The machines are virtual and their network is tunnelled. Hosts took 1 to 20% of a machine's cores, and 44% of one.
+
+**The limit** is counted from parts that were measured on the same machines. A client's round trip to a server that answers at once took 2.6 ms, and a node's to the database 2.4.
+A lone commit with the standby added 2.05 ms to a round trip, and 100 clean rows need 1.2 ms of CPU. That is 8.3 ms. The two hops' own p99s add up to 17 ms, or 40 with sixteen nodes.
+
+| | The limit | 3 nodes | 16 nodes |
+|---|---|---|---|
+| **Time** | | | |
+| The typical request, ms | 8.3 | 30 | 38 |
+| The slowest 1%, from, ms | 17 to 40 | 5,400 | 800 |
+| The same in the median second | | 62 | 108 |
+| Seconds of 70 with a p99 over 300 ms | 0 | 19 | 7 |
+| **Phases:** half, 90% and the last of 8 load machines | | | |
+| All clients are logged in, s. The machines begin over 5.3 s | 5.3 | 5.4, 8.9, 8.9 | 5.5, 9.2, 9.2 |
+| The last reply, after the load's end, ms | 17 to 40 | 1,080, 1,380, 1,380 | 75, 84, 84 |
+| **A row's mean wait,** stalls included | | | |
+| Parked in its node, ms | | 26 | 20 |
+| A flush, ms | 5.7 | 28 | 25 |
+| Active backends in the median second: waiting for the standby, for their node's next message, computing | | 4.9, 2.8, 2.6 | 7.2, 4.2, 2.9 |
+| **The primary's cores** | | | |
+| Computing; sending, by the tunnel and interrupts; idle | | 50%; 14%; 37% | 53%; 16%; 30% |
+| Its disk was busy | | 17% | 18% |
+| Its CPU for a row, µs | 12 | 58 | 62 |
+| Rows that went by `COPY` | All | 19% | 43% |
+| **A node's cores** | | | |
+| Computing; sending; idle, waiting for clients and flushes | | 19%; 20%; 58% | 12%; 23%; 60% (those of 3 cores) |
+| Its CPU for a row, µs | | 65 | 90 |
+| **The slowest 1%** | | | |
+| Were due in a twentieth of the time | 5% | 50% | 99% |
+| Mostly waited behind their own client's last request | | 90% | 39% |
+| Were bad rows; other work | 1%; 1% | 1%; 0% | 1%; 0% |
+| Were on one node | 33%; 6% | 60% | 24% |
+
+**Nobody was busy, so it is the coordination.** The last ones were last because of a stall, and of what the nodes made of it. They were not bad rows or other work.
+
+- **A burst of WAL stalls the standby.** A checkpoint's first second had 85 to 90 MB, against 40. One later second had 279, which we take for an automatic vacuum; the log was not on.
+- **The nodes then open backends,** from 136 to 300, of which 199 waited for the standby. When it came back they fought over pages, at 100 to 330 µs a row.
+- **The backlog drains slowly,** at 84,000 to 102,000 rows/s, with the primary a third idle. A stall of 3 s took 13 more to end.
+- **Large flushes lose packets.** With clients that never pause, three nodes reached 114,000 rows/s in flushes of 1,100, with the primary 54% busy. A node then writes a thousand replies at once, and its interface's queue dropped 11 to 14% of its packets.
+  Some replies came 7 s late. We suspected a lost wake-up, but those sockets were in their fifth retransmission.
+- **`COPY` is mostly off.** On loopback, the same plan sent 87% of the rows that way.
+
+| A fault at that peak | Errors | Latency |
+|---|---|---|
+| One of 16 nodes is killed | None for the others' 37,502 clients | Their p99 was 682 and 400 ms for two seconds, and about 85 before |
+| The primary is killed under 3 nodes, and its standby is promoted 2.2 s later | 1,219 uncertain, of which 380 were stored, and 17 refused | Rows flowed within a second of the promotion. The p99 was normal after 10 s |
+
+So the work to do is, in order: open no backends while commits wait for the log, drain a backlog at the bulk rate, keep `COPY` at a distance, and stop counting a wait for the network as load.

@@ -26,7 +26,7 @@ import (
 
 // Each member is a machine of its own: a network namespace on a bridge. etcd, the nodes and the clients have the bridge's address.
 const (
-	bridge  = "10.77.0.100"
+	bridge  = "198.18.0.100"
 	etcdURL = "http://" + bridge + ":2379"
 	nobody  = 65534
 )
@@ -87,7 +87,7 @@ func startCluster(t *testing.T) *cluster {
 
 	c := &cluster{t: t}
 	for n := 1; n <= 3; n++ {
-		m := &member{t: t, name: fmt.Sprint("db", n), ip: fmt.Sprint("10.77.0.", n)}
+		m := &member{t: t, name: fmt.Sprint("db", n), ip: fmt.Sprint("198.18.0.", n)}
 		m.dir = filepath.Join(dir, m.name)
 		harness.Must(t, os.Mkdir(m.dir, 0o755))
 		harness.Must(t, os.Chown(m.dir, nobody, nobody))
