@@ -11,7 +11,7 @@ It then planned and stamped all of its tables again. With nine triggers among 36
 | Labels | The rows of every enum inside a type that the functions use |
 | Rights to schemas and folded functions, and which policies apply | [Each acting role's groups and attributes](bugs/flush-plan-outlived-a-change-of-its-roles.md) |
 | The types of `NEW` and `OLD` | The table's version |
-| Literals under a zone or style | A backend's settings: rows that run a function share a flush only with their own zone and styles |
+| Literals under a zone or style | A backend's settings: rows whose functions may hold one share a flush only with their own zone and styles |
 | A collation, a name in a string, a view's owner, the result of an `IMMUTABLE` function | Nothing. Such a function keeps the old rule |
 | The right to a built-in function that no text names, as one that a cast folds | [A look for any change to a function](bugs/flush-plan-outlived-the-right-to-a-cast.md) |
 
@@ -23,8 +23,8 @@ It then planned and stamped all of its tables again. With nine triggers among 36
 | That, and a drop whenever a table is new to a backend | Right, but a start costs a drop for each table and backend |
 | **That, and a new table joins only while the checks of those before it pass** | Chosen. It costs one round trip, and no plan |
 
-[A rule that let most functions serve all zones](triggers-for-all-zones.patch) was built and taken out. It listed what *can* hold a zone, and such lists have failed here before. This one did too: a second reader found that PostgreSQL 18 folds `timestamptz '..+00' AT TIME ZONE 'IST'` under the session's zone,
-and that syntax is no call. With that on the list 72 other bodies held, but the next miss would again store a wrong value in silence. A list of what *cannot* would need the type of each constant.
+A rule that let most functions serve all zones was built and taken out. It listed what *can* hold a zone, and such lists have failed here before. This one did too: a second reader found that PostgreSQL 18 folds `timestamptz '..+00' AT TIME ZONE 'IST'` under the session's zone,
+and that syntax is no call. With that on the list 72 other bodies held, but the next miss would again store a wrong value in silence. A list of what *cannot* seemed to need the type of each constant, and [came later](triggers-for-all-zones.md).
 
 **Gains.** `carpoolbench run --form application --seed 3`, 1,000 clients, one node, PostgreSQL 18, all on four cores of a busy machine. The figure is the flush backends' CPU for a merged row, over 6 s, in one run of each.
 

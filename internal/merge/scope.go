@@ -49,11 +49,11 @@ type scopes struct {
 // needs is what a flush's backend must have of its client's settings, beyond those under which a row's form was studied.
 type needs struct {
 	habits, customs bool
-	style           bool // the plans of functions hold it, and no statement can be prepared for each
+	style           bool // the plans of functions may hold it, and no statement can be prepared for each
 }
 
 func (n needs) with(v *verdict) needs {
-	return needs{n.habits || !v.ignoresHabits, n.customs || v.plan.ReadsSettings, n.style || v.plan.Code != nil}
+	return needs{n.habits || !v.ignoresHabits, n.customs || v.plan.ReadsSettings, n.style || v.plan.Code != nil && v.plan.Code.HoldsStyle}
 }
 
 // toFlush returns the scope in which to flush a row whose verdict was found in another, which is plain or its pathless twin.

@@ -55,6 +55,48 @@ func TestRowsOfAllStylesShareACommit(t *testing.T) {
 	})
 }
 
+// A backend has one plan of a function for all styles. So rows share one only if the function reads their style as it runs.
+func TestRowsOfAllStylesShareATriggerThatHoldsNone(t *testing.T) {
+	shares := []string{
+		"NEW.note := upper(TG_OP) || ' ' || NEW.at || NEW.span",
+		"NEW.note := concat(date_trunc('day', NEW.at), NEW.at AT TIME ZONE 'IST', to_char(NEW.at, 'HH TZ'), NEW.at::date)",
+		"IF NEW.at IS NULL THEN RAISE EXCEPTION 'needs 1 (at)'; END IF; INSERT INTO log (note) VALUES (NEW.at || ' ' || NEW.span)",
+	}
+	holds := []string{
+		"NEW.note := concat(NEW.at < '2020-01-02 03:00')",
+		"NEW.note := concat(timestamptz 'epoch' AT TIME ZONE 'IST')",
+		"NEW.note := concat(to_timestamp(0) AT TIME ZONE 'IST')",
+		"NEW.note := concat(date_trunc('day', make_timestamp(2020, 1, 2, 3, 4, 5) AT TIME ZONE 'IST'))",
+		"DECLARE span interval := '-1 2:00'; BEGIN NEW.note := extract(day FROM span) || ' ' || extract(hour FROM span); END",
+		"NEW.note := shown()",
+		"INSERT INTO aged (note) VALUES ('')",
+	}
+	schema := []string{
+		"CREATE TABLE log (note text, day date DEFAULT NULL)",
+		"CREATE TABLE aged (note text, shifted timestamp DEFAULT (timestamptz '2020-01-02 00:00+00' AT TIME ZONE 'IST'))",
+		"CREATE FUNCTION shown() RETURNS text LANGUAGE plpgsql AS $$BEGIN RETURN concat(date '01/02/2030' - date '2030-01-01'); END$$",
+	}
+	for n, body := range slices.Concat(shares, holds) {
+		schema = append(schema, fmt.Sprintf(`CREATE TABLE t%[1]d (at timestamptz, span interval, note text);
+			CREATE FUNCTION f%[1]d() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %[2]s; RETURN NEW; END$$;
+			CREATE TRIGGER f BEFORE INSERT ON t%[1]d FOR EACH ROW EXECUTE FUNCTION f%[1]d()`, n, body))
+	}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		for n, body := range slices.Concat(shares, holds) {
+			inserts := inStyles(fmt.Sprintf("INSERT INTO t%d (at, span) VALUES ('2020-01-02 03:04:05+00', '1 day') RETURNING note", n), 2)
+			s.compare(inserts[:len(styles)], false)
+			s.awaitStudies()
+			s.compareAbreastUntil(inserts, body+" to merge", func(r *round) bool {
+				merged, together := r.counted.Inserts("merged") == len(inserts), r.counted.Flushes("committed") < len(styles)
+				if merged && together && n >= len(shares) {
+					t.Errorf("%s: %s", body, r.summary())
+				}
+				return merged && (together || n >= len(shares))
+			})
+		}
+	})
+}
+
 func TestTenantsOfOneTableNameShareACommit(t *testing.T) {
 	const tenants = 6
 	var schema []string

@@ -29,7 +29,9 @@ type Code struct {
 	Skips bool
 	// Notifies says that they send notifications. Those differ from row to row only within the shape.
 	Notifies bool
-	// Notices says that they may send one.
+	// HoldsStyle says that their plans may have a constant that was read or folded under the time zone or a style.
+	HoldsStyle bool
+	// Notices says that they may send a notice.
 	Notices bool
 	// CustomPlans says that the server must plan each row with its values, to fail where it would alone, or to lock one partition.
 	CustomPlans bool
@@ -207,6 +209,7 @@ func (b *builder) finishCode() {
 	b.note(b.vetReadsAgainstWrites())
 	b.addTurnSlots()
 	b.notePartitions()
+	p.Code.HoldsStyle = b.codeHoldsStyle()
 	p.OwnOnly = p.OwnOnly || slices.ContainsFunc(b.triggers(), b.needsOwnStatement)
 	for _, work := range b.works {
 		b.note(b.vetTimedWrites(work))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // A statement runs under its rows' TimeZone, DateStyle and IntervalStyle, unless these whitelists show that it works alike under all.
@@ -113,4 +114,17 @@ func (b *builder) isPlainText(e sqltext.Expr) bool {
 	unknown := func(ref sqltext.ColumnRef) bool { return b.columns[ref.Name] == nil }
 	return !e.Default && len(e.Funcs)+len(e.Sourced) == 0 && !e.LooksUp() && !strings.Contains(e.SQL(slotSQL), "'") &&
 		!slices.ContainsFunc(e.Columns, unknown) && !slices.ContainsFunc(b.typesIn(e), func(oid uint32) bool { return !b.isPlain(oid) })
+}
+
+// codeHoldsStyle looks at all functions that the table and the statement name, whether or not a row runs them.
+func (b *builder) codeHoldsStyle() bool {
+	holds := func(work *plain.Work) bool {
+		return work == nil || work.Refusal.Why != "" || work.Has(plain.HoldsStyle)
+	}
+	for _, source := range b.Names.Sources {
+		if holds(source.Work) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.Coded && holds(f.Work) })
 }
