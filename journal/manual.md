@@ -72,7 +72,8 @@ The pages had grown again, to 247 KB, and a newcomer met the rare branch of a ru
 | Drop the rare branches | It would lose limits that are true, and that someone who chases a rare error needs |
 | State each rule once with its limit and remedy, and keep the branches apart | Chosen |
 
-So much of the cut is a move, not a deletion:
+Most of the cut is a move. Of the 118 KB that left, 18 went to `--help`, and the rest is in the sections of the fine print, or was repetition.
+A second pass through those sections brought back 5 KB: each limit that could hurt a user, and that no error, `explain` or `check` would tell them.
 
 - The branches and constants are in [the fine print](fine-print.md), as the 73 KB of sections that they stood in. That page is not kept up.
 - The loads and output fields of `carpoolbench`, 18 KB, are now its commands' `--help`.
