@@ -4,7 +4,7 @@
 the node kept its clients unless something spoke against the next server. A copy that is ahead in its log passed for a crash, and the only listed standby passed for the synchronous one.
 Looking for the habit found two more: the same copy put through a promotion, and a cold copy that had more sessions and transactions than the primary, which passed for a clean restart.
 
-Now `lostSince` ends every client that has had an answer, unless something speaks for the server.
+Now `doubtOf` ends every client that has had an answer, unless something speaks for the server.
 
 ## That it descends from the primary's run
 
@@ -24,6 +24,8 @@ One wrong guess: that this covered all ordinary procedures. A switchover by `PAU
 There the successor's log must end where the primary's did, but for the shutdown's checkpoint. That is weaker than a seal, so it counts only in a pause.
 
 ## That it is the synchronous standby
+
+This part and the next were built, and then replaced by [bookmarks](#asking-the-successor).
 
 | Option | Outcome |
 |---|---|
@@ -51,10 +53,35 @@ A flush that loses its backend between the commit and that answer is uncertain, 
 At first any failed write was then uncertain too, since only the question might be missing. The campaign caught that: 326 rows in 40 cuts got 08007 though they had never left. The flush now counts the bytes that it has written.
 A session whose check is lost has had its result, so only that client loses the standby's word.
 
+## Asking the successor
+
+All of that inferred that a commit had reached the standby, and three holes stayed. A reader can see a commit that never waited, because of a low `synchronous_commit` or a cancel.
+A namesake of the standby can attach and answer between two checks. And a reload can reach the checkpointer ahead of the backend that shows the setting. I had thought that the last two could not be shown.
+Each has a case now; the third sends SIGHUP to the checkpointer alone. Writing them found a fourth: a health check took the *flushed* log for all that anyone had seen, but a commit with `synchronous_commit` off is seen before that.
+
+So the node no longer infers. Each reply has a *bookmark*, and at a failover the successor shows whether it has that.
+
+| Option | Outcome |
+|---|---|
+| The successor's last replayed commit time | Costs nothing for each request. But it ends the last writers at every failover, and on a quiet server every reader of the last half second. Not built |
+| The end of the log, behind each transaction | Chosen for what passes through, and for convoys. It takes the place of the setting in the check. Alone it ends the last merged writers too, since it includes others' commits that are still on their way |
+| A flush's transaction ID, and `pg_xact_status` on the successor | Alone it is wrong: a successor that never heard of an ID gives it to another transaction |
+| **That ID, and the end of the log ahead of the commit** | Chosen for flushes. A server with that much log has seen the ID, so its status is of this transaction. That is exact both ways: a writer stays if and only if its commit is there |
+| Each reader's whole snapshot | Rejected on paper. The successor cannot tell a transaction that had aborted from one whose commit it lacks |
+
+My wrong guess was that a quiet server's log ends where its standby's does. Reads write it too, when they prune a page or set a hint under checksums, and nothing flushes that for up to 15 s.
+An old test lost an idle client so. A bookmark therefore also has its snapshot's `xmax`, and each sighting of a standby its `xmin`: it has replayed the end of every transaction before that. Either of the two measures will do.
+
+Replies without a bookmark count as before, by the health checks. So a new source of replies ends too many clients, and never too few. Three sources say better: the node's own answers tell of nothing,
+a kept description of the moment when a study first found its types, and a reply that a new primary has overtaken is judged when it leaves.
+
+The names of standbys, quorums, the count of stray commits and the `SHOW` behind each flush are deleted. That `SHOW` was a transaction of its own, and made a flush uncertain if it was lost. Its place is taken by one statement within the flush.
+Now `*`, `ANY 1 (a, b)` with a silent member and an asynchronous standby all keep the clients whose commits the successor has. After a crash the node waits for a synchronous standby to follow even with `track_commit_timestamp`,
+since only that shows whose transaction an ID is.
+
+The price is that a client whose statement passed through in the primary's last millisecond or so may be ended, though all it saw is there. If the standby stalls first, that holds for the readers since the last health check.
+
 ## What is left
 
-A client that only reads can see another's commit that never waited for the standby, because of a low `synchronous_commit` or a cancel. No backend shows that of another's commit.
-I had taken this for a matter of direct clients, and of half a second. A model that read it showed both wrong: a client of the node does it too while its barrier waits, and a stalled standby counted for as long as it stayed attached.
-Now a node's own such commits end the quorum, and a standby must have what a check saw half a second before. That leaves the last second's commits from elsewhere, and the node's own if it never got their reply.
-Two more ways have no case: a second standby with the same name that attaches and answers within the last half second, and the microseconds between two processes' SIGHUP.
-Either of the two exact options would close all three, by ending some clients in each synchronous failover that has lost nothing.
+The seal of a lone server's crash still counts with the flushed log. It takes `pg_last_committed_xact()` for the log's last commit. Two commits can swap those places within microseconds, but the later one would then also have to be
+asynchronous, the server's last, and still in memory at the crash. No bookmark is judged by that seal.

@@ -7,6 +7,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
@@ -86,6 +87,7 @@ type Result struct {
 
 	// Set if Committed, or Refused by the server:
 	Description *Description
+	Bookmark    backend.Bookmark
 	Batch       int // how many rows left the queue together
 	Verb        sqltext.Verb
 	Count       int             // for the command tag
@@ -99,7 +101,7 @@ func (r *Result) reset(outcome Outcome) { *r = Result{Outcome: outcome, Sequence
 // setAnswer fills in what the server has said to a row.
 func (r *Result) setAnswer(v *verdict, row *row) {
 	r.Description, r.Notices, r.Err, r.Unbound = v.description, row.Notices, row.refusal, row.unbound
-	if r.Verb = v.plan.Verb; !row.ranAlone {
+	if r.Verb, r.Bookmark = v.plan.Verb, row.Bookmark; !row.ranAlone {
 		r.Batch = row.batch
 	}
 	if row.refusal == nil && row.Fate == flush.Stored {

@@ -3,6 +3,7 @@ package merge
 import (
 	"errors"
 	"hash/maphash"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 const (
@@ -101,6 +103,14 @@ func (v *verdict) outdatedAt(e *Engine) time.Duration {
 	return v.shape.table.staleAt.load()
 }
 
+// learnt returns since when the node has had the types of a description that a study has found just now.
+func (v *verdict) learnt(found *Description, now primary.Moment) primary.Moment {
+	if v != nil && v.planned != nil && slices.Equal(v.description.Params, found.Params) && slices.Equal(v.description.Fields, found.Fields) {
+		return v.description.Learnt
+	}
+	return now
+}
+
 // expired reports whether the form should be studied again.
 func (v *verdict) expired(e *Engine, now time.Duration) bool {
 	if v.shape == nil && v.born < e.schemaChanged.load() {
@@ -186,7 +196,9 @@ func (e *Engine) decide(t *template, s *study) *verdict {
 			if v.planned, err = e.renew(b, in, old, since); v.planned != nil {
 				v.born = old.born
 			} else if err == nil {
-				v.planned, err = e.study(b, in, t.form, since)
+				if v.planned, err = e.study(b, in, t.form, since); v.planned != nil {
+					v.description.Learnt = old.learnt(v.description, e.pool.Now())
+				}
 			}
 			if v.planned != nil {
 				s.partitions = len(v.plan.Table.Members) - 1

@@ -59,10 +59,7 @@ func (s *session) couldMerge(st *prepared.Statement) bool {
 // transactions has passed. The client's backend may be busy.
 func (s *session) secure(checked bool) error {
 	l := s.link
-	if risk := l.Risk(checked); risk.NeedsBarrier() {
-		if risk.Outruns() {
-			l.Conn.NoteStray()
-		}
+	if l.Risk(checked).NeedsBarrier() {
 		if err := s.awaitBarrier(checked); err != nil {
 			l.Work.Commits.Interrupted = true // so that the loss is uncertain
 			return l.Lose(err)
@@ -94,7 +91,6 @@ func (s *session) awaitBarrier(checked bool) error {
 		case err != nil && ctx.Err() != nil:
 		case wasCancelled(err) && !l.Work.Reach.Kinds.Has(reach.Stores) && !s.m.barrier.StandbyAway(l.Conn): // it was not meant for this read
 		case errors.Is(err, barrier.ErrNoBackend) && s.txn.Idle() && l.Ops.Head() == nil && l.Ops.State() == pipeline.Synced:
-			s.m.pool.TellUnchecked(&s.client.Told)
 			return doubt.SecureBy(s.link.RunBarrier)
 		default:
 			return err

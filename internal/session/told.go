@@ -5,11 +5,31 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // unavailableClasses begin the codes of the errors that say only that the database could not be had.
 var unavailableClasses = [][]byte{[]byte("\x00C08"), []byte("\x00C53"), []byte("\x00C57")}
+
+// tellUpTo comes ahead of the replies of a transaction. Without a bookmark they may tell of any commit so far.
+func (s *session) tellUpTo(b backend.Bookmark) {
+	if s.bounded = b.Generation != 0; s.bounded {
+		s.m.pool.TellUpTo(&s.client.Told, b)
+	}
+}
+
+// tellNothing comes ahead of replies that follow from the session's own state.
+func (s *session) tellNothing() { s.bounded = s.bounded || len(s.out) == 0 }
+
+// tellKept comes ahead of replies that only have a description, which the merge engine may have kept.
+func (s *session) tellKept(desc *merge.Description) {
+	if desc != nil && desc.Learnt != 0 {
+		s.client.Told.AsOf(desc.Learnt)
+		s.tellNothing()
+	}
+}
 
 // mayTellOfCommit is false for replies that show nothing of the database's contents, as those in an outage do.
 // A client that has had no others loses nothing with the primary's last commits.

@@ -117,6 +117,7 @@ func TestPauseLetsARidingReadEnd(t *testing.T) {
 		h := holdRead(t, harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"autovacuum": "off"}}))
 		console := h.console(t)
 		harness.Must(t, console.Send(harness.Query("PAUSE")))
+		harness.Eventually(t, "the pause to begin", func() bool { return !h.proxy.Ready() })
 		h.release()
 		h.expect(t, "", "277")
 		if replies := console.Receive(); replies.Failed() {

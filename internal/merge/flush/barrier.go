@@ -36,9 +36,6 @@ func (b *Backend) vouch(rows ...*Row) error {
 	if e, refused := wire.Refusal(err); refused && e.Class() == "42" && b.Barrier != nil {
 		err = b.Barrier.Secure(context.Background(), b.conn, barrier.Doubt{Ticket: ticket, Applies: b.conn.Applies(b.conn.Settings()), Spared: func() bool { return false }})
 	}
-	if err == nil {
-		err = b.conn.CheckStandbyNames(context.Background())
-	}
 	if err != nil {
 		return b.lose(fmt.Errorf("a skipped row's rival may not be durable: %w", err))
 	}

@@ -2,7 +2,6 @@ package flush
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -19,30 +18,11 @@ const (
 // run sends what has been queued, which ends in a Sync, and returns how each transaction ended.
 // Giving up would make them uncertain, so it waits for as long as the backend's patience says.
 func (p *program) run() []ending {
-	var asked bool
-	throughSync := len(p.out)
-	p.out, asked = p.backend.conn.AskStandbyNames(p.out)
+	length := len(p.out)
 	if sent, err := p.exchange(p.backend.patience.Commit); err != nil {
-		if err = p.backend.lose(err); asked {
-			p.doubtCommits(err)
-		}
-		p.abort(err, sent >= throughSync)
-	} else if err := p.backend.conn.ReadStandbyNames(asked, slices.ContainsFunc(p.ended, ending.committed)); err != nil { // as if the backend had been lost a moment sooner
-		p.doubtCommits(p.backend.lose(err))
-	}
-	if slices.ContainsFunc(p.ended, func(e ending) bool { return e.strayed }) {
-		p.backend.conn.NoteStray()
+		p.abort(p.backend.lose(err), sent == length)
 	}
 	return p.ended
-}
-
-// doubtCommits is for commits of which the server has not said that they have waited for its standby.
-func (p *program) doubtCommits(cause error) {
-	for i := range p.ended {
-		if p.ended[i].committed() {
-			p.ended[i].uncertain = cause
-		}
-	}
 }
 
 // Rows that have not been sent cannot be withdrawn from a flight either, so a stalled server may hold them only this long.

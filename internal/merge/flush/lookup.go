@@ -10,6 +10,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	facts "github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 var setLocal = Statement{SQL: "SELECT WHERE pg_catalog.set_config($1, $2, true) IS NULL", Params: []uint32{pgtype.TextOID, pgtype.TextOID}}
@@ -119,6 +120,8 @@ type Description struct {
 	Fields []wire.Field // nil if it returns no rows
 	// Columns has an entry for each field, if a study made the description. It is zero unless the field is a table's column.
 	Columns []ColumnType
+	// Learnt is when a study first found these types, if one did.
+	Learnt primary.Moment
 }
 
 // ColumnType is what the server compares of a returned column, but does not describe: a field has a domain's base type, and no collation.

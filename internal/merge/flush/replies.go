@@ -90,6 +90,7 @@ func (p *program) commitAsBlock() ending {
 		return ending{failure: p.overflow()}
 	}
 	p.out, p.steps = wire.AppendQuery(p.out, "COMMIT"), append(p.steps, step{role: forCommit})
+	p.current.bookmark = end.bookmark
 	return p.run()[1]
 }
 

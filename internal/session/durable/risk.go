@@ -79,11 +79,6 @@ func SkipsUnwritten(kinds plain.Kinds) bool {
 // LocksWouldTell reports whether the open transaction would wait for a barrier, unless its locks show that it has only read.
 func (r Risk) LocksWouldTell() bool { return r.maySkip(ran) || ReadsLazily(r.Reach.Kinds, r.Backend) }
 
-// Outruns reports whether others may see the commits ahead of the standby: their level is known to be low, or their wait was cut short.
-func (r Risk) Outruns() bool {
-	return r.Interrupted || r.Reach.Kinds.Has(plain.Lowers) || !r.Backend.CommitsDurably()
-}
-
 // OnDisk reports whether only a standby may lack the commits.
 func (r Risk) OnDisk() bool { return r.hadLevel() && !r.Interrupted && !r.maySkip(r.committed) }
 

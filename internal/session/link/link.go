@@ -63,6 +63,8 @@ type Link struct {
 
 // transaction is what the client's statements have done since its state was last saved.
 type transaction struct {
+	Bookmark backend.Bookmark // of its check
+
 	AdmittedAt plain.Moment // when the session came to its last statement that may compile code
 	Held       merge.Hold   // in the node, before that; see the session's late.go
 	Reach      reach.Set

@@ -56,8 +56,7 @@ type commitNews struct {
 	quiet atomic.Bool
 	mark  atomic.Pointer[Mark]
 
-	relied atomic.Pointer[string] // see RelyOn
-	strays atomic.Uint64
+	bookmarks atomic.Bool // see WantBookmarks
 }
 
 func (n *commitNews) serverLevel() string {

@@ -161,9 +161,6 @@ func (b *Barrier) commitAfter(ctx context.Context, r *round, last string) (err e
 		}
 		b.count.Inc()
 		err = backend.Barrier(func(sql string) error { _, err := r.conn.Script(ctx, sql+last); return err })
-		if err == nil {
-			err = r.conn.CheckStandbyNames(ctx)
-		}
 		if err != nil && ctx.Err() != nil { // a process that waits for a standby does not notice the close
 			_ = r.conn.Cancel(context.WithoutCancel(ctx)) // the server may be gone
 		}

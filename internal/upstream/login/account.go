@@ -6,13 +6,13 @@ import (
 	"iter"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // Effects is what accounts ask of their owner, who calls them under one lock with the ledger.
@@ -138,17 +138,8 @@ type Member struct {
 	evicted bool
 }
 
-// Told is the last moment at which a client may have learnt of a commit. The zero value is never.
-type Told struct {
-	Moment    atomic.Uint64
-	Unchecked atomic.Uint64 // likewise, of one that may not have waited for the synchronous standby
-}
-
-// Clear says that the replies so far have told of none.
-func (t *Told) Clear() {
-	t.Moment.Store(0)
-	t.Unchecked.Store(0)
-}
+// Told bounds the commits of which a client may have learnt.
+type Told = primary.Told
 
 // Group returns the login's slots and queues.
 func (a *Account) Group() *ledger.Group { return a.group }

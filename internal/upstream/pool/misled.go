@@ -3,20 +3,44 @@ package pool
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/login"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
-// Tell must come before each reply to a client. Once a pause has taken hold, replies bring nothing new from the server.
-func (p *Pool) Tell(client *Told) {
-	client.Moment.Store(cmp.Or(p.stillSince.Load(), uint64(p.upstream.Now())))
+// Tell must come before each reply to a client for which neither TellUpTo nor a Told's AsOf has.
+func (p *Pool) Tell(client *Told) { client.AsOf(p.Now()) }
+
+// Now returns the moment of a reply. Once a pause has taken hold, replies bring nothing new from the server.
+func (p *Pool) Now() primary.Moment {
+	return cmp.Or(primary.Moment(p.stillSince.Load()), p.upstream.Now())
 }
 
-// TellUnchecked must come before the replies of a transaction behind which its backend has not shown backend.StandbyNamesSQL.
-func (p *Pool) TellUnchecked(client *Told) { client.Unchecked.Store(uint64(p.upstream.Now())) }
+// TellUpTo must come before the replies of a transaction. If those are overtaken by a new primary, their client is judged now.
+func (p *Pool) TellUpTo(client *Told, b backend.Bookmark) {
+	if client.UpTo(b, p.Now()); b.Generation != p.upstream.Generation() {
+		p.mu.Lock()
+		defer p.unlock()
+		if p.upstream.DoubtSince(b.Generation).Covers(client) {
+			p.evict(func(m *login.Member) bool { return m.Told == client })
+		}
+	}
+}
+
+// audience returns what each client was told.
+func (p *Pool) audience() (all []*Told) {
+	p.mu.Lock()
+	defer p.unlock()
+	p.evict(func(m *login.Member) bool {
+		all = append(all, m.Told)
+		return false
+	})
+	return all
+}
 
 // glanceAfterWork has the primary checked as soon as work pauses. Its log also grows without commits, and a successor
 // must have all that the check sees. On average this no more than doubles the checks.
@@ -33,12 +57,12 @@ func (p *Pool) glanceAfterWork(now time.Time) {
 
 // evictMisled ends the clients that may have seen a commit which a new primary lacks.
 func (p *Pool) evictMisled() {
-	doubt := p.upstream.TakeDoubt(p.stillSince.Load() != 0)
-	if doubt == (primary.Doubt{}) {
+	doubts := p.upstream.TakeDoubts(p.stillSince.Load() != 0)
+	if len(doubts) == 0 {
 		return
 	}
 	evicted := p.evict(func(m *login.Member) bool {
-		return doubt.Covers(primary.Moment(m.Told.Moment.Load()), primary.Moment(m.Told.Unchecked.Load()))
+		return slices.ContainsFunc(doubts, func(d primary.Doubt) bool { return d.Covers(m.Told) })
 	})
 	if evicted > 0 {
 		p.note(slog.LevelWarn, "ending the clients that were answered just before the failover, since the new primary may lack what they saw", "clients", evicted)

@@ -94,6 +94,7 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	p.node = share.NewNode(config.Limits(), p.queryOwnPrepared, log)
 	p.ledger = ledger.New(&p.gate, p.dialWrites, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	p.accounts = logins.NewAccounts(p.ledger, logins.Effects{Step: p.step, Later: p.later, Vet: p.vetSoon}, log)
+	upstream.SetAudience(p.audience)
 	p.monitor = primary.NewMonitor(upstream, monitored{p}, log)
 	p.line.waiting = make(chan *question, mostUnanswered)
 	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.QueryOften, &p.reloads, log

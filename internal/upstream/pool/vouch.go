@@ -20,7 +20,7 @@ import (
 type (
 	// Judge tells which secrets of a login are still valid, where only the proxy checks them.
 	Judge = logins.Judge
-	// Told is the last moment at which a client may have learnt of a commit.
+	// Told bounds the commits of which a client may have learnt.
 	Told = logins.Told
 )
 

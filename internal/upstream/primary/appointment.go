@@ -9,10 +9,12 @@ import (
 
 // Appointment names the run of a server that a node uses. It is zero if the node may use none.
 type Appointment struct {
-	Run            // its Started is "" if the newest process has yet to meet it
-	Follows string // as in the newest process's Sighting of it as a standby
-	Slot    string // likewise
-	Vouched string // the Started of the run before, if the synchronous standby has shown that its crash has lost nothing
+	Run               // its Started is "" if the newest process has yet to meet it
+	Follows  string   // as in the newest process's Sighting of it as a standby
+	Slot     string   // likewise
+	Settled  uint64   // likewise
+	Succeeds string   // the Started of the run before
+	Shares   Heritage // and how much of that one's history a standby has shown it to have, after a crash
 }
 
 var errNotAppointed = errors.New("the node's newest process does not use it")

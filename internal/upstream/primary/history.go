@@ -3,7 +3,6 @@ package primary
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,52 +16,37 @@ import (
 // Moment places an event among the health checks. It rises as each begins, and is never zero.
 type Moment uint64
 
-// The moments before and after all others.
-const always, never Moment = 1, math.MaxUint64
+// always is the moment before all others.
+const always Moment = 1
 
-// Doubt says from when on clients may have seen commits that the primary lacks. Zero is never.
-type Doubt struct {
-	all       Moment
-	unchecked Moment // for replies that only a synchronous standby would vouch for
-}
-
-// Covers takes the last moment at which a client was told of any commit, and of an unchecked one.
-func (d Doubt) Covers(told, unchecked Moment) bool {
-	return d.all != 0 && told >= d.all || d.unchecked != 0 && min(told, unchecked) >= d.unchecked
-}
-
-func (d Doubt) with(other Doubt) Doubt {
-	earlier := func(a, b Moment) Moment { return min(cmp.Or(a, b), cmp.Or(b, a)) }
-	return Doubt{earlier(d.all, other.all), earlier(d.unchecked, other.unchecked)}
-}
-
-// milestone says that all which anyone saw before a moment is in the log up to lsn.
+// milestone bounds all that anyone saw before a moment, as a backend.Bookmark does.
 type milestone struct {
-	lsn    uint64
-	before Moment
-	seal   commitSeal
+	lsn, horizon uint64
+	before       Moment
+	seal         commitSeal
+	flushed      uint64 // the part of that log which was on the disk
 }
 
 // history follows the primary's commits from one health check to the next.
 type history struct {
 	of        Run
-	senders   []sender // at the latest check
-	quorum    quorum
-	flushed   uint64    // at the latest check
-	received  receipts  // see noteStandby
-	readings  []reading // likewise
+	senders   senders   // at the latest check
+	flushed   uint64    // likewise
+	received  receipts  // see noteStandbys
 	recovered time.Time // when awaitStandby began
 	rewinds   uint64    // how many primaries have lacked what a check had seen
 
 	checks            atomic.Uint64
 	latest, preceding milestone
-	snapshot          string // at the latest
-	doubt             Doubt  // see TakeDoubt
-	excused           bool   // a planned switchover lifts that doubt
+	snapshot          string  // at the latest
+	doubts            []Doubt // see TakeDoubts
+	lastDoubt         Doubt   // about the present run
+	excused           bool    // a planned switchover lifts that
 }
 
 // progressSQL also says whether no transaction that has written is still open, as one is that waits for a standby.
-const progressSQL = `SELECT lsn OPERATOR(pg_catalog.-) '0/0', xmax, pg_catalog.age(xmin::pg_catalog.xid) OPERATOR(pg_catalog.=) 0, s
+const progressSQL = `SELECT lsn OPERATOR(pg_catalog.-) '0/0', xmax, pg_catalog.age(xmin::pg_catalog.xid) OPERATOR(pg_catalog.=) 0, s,
+` + backend.LogEndSQL + ` OPERATOR(pg_catalog.-) '0/0'
 FROM pg_catalog.pg_current_wal_flush_lsn() lsn, pg_catalog.pg_current_snapshot() s,
 pg_catalog.pg_snapshot_xmin(s) xmin, pg_catalog.pg_snapshot_xmax(s) xmax`
 
@@ -78,68 +62,73 @@ func (u *Upstream) flushed() uint64 {
 	return u.history.flushed
 }
 
-// TakeDoubt returns it once.
+// TakeDoubts returns each once.
 // A planned switchover has lost nothing if the successor's log ends with the primary's, or the servers withhold their positions.
-func (u *Upstream) TakeDoubt(planned bool) (d Doubt) {
+func (u *Upstream) TakeDoubts(planned bool) (doubts []Doubt) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if d, u.history.doubt = u.history.doubt, (Doubt{}); planned && u.history.excused {
-		return Doubt{}
+	h := &u.history
+	if doubts, h.doubts = h.doubts, nil; planned && h.excused && len(doubts) > 0 {
+		h.lastDoubt = Doubt{}
+		return nil
 	}
-	return d
+	return doubts
+}
+
+// DoubtSince returns that about an earlier generation's replies.
+func (u *Upstream) DoubtSince(generation uint64) Doubt {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if generation+1 != u.Generation() {
+		return Doubt{since: always}
+	}
+	return u.history.lastDoubt
 }
 
 // resume begins the history of a new run, and reports whether that has lost commits which a check had seen. It needs u.mu.
 func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool) {
 	h := &u.history
-	h.excused = h.doubt == Doubt{} && (next.Resumed == Resumption{} || p.Position == Position{} || h.isPromoted(*p, seen, next) && h.endsAt(next.Resumed.LSN))
-	switch {
+	h.excused = len(h.doubts) == 0 && (next.Resumed == Resumption{} || p.Position == Position{} || h.isPromoted(*p, seen, next) && h.endsAt(Heritage{next.Resumed.LSN, seen.Settled}))
+	switch h.lastDoubt = (Doubt{}); {
 	case h.of.Started == "", next.Started == h.of.Started && !u.Config().Standby:
 	case u.Config().Standby: // it may be behind what clients have read
 		h.rewinds++
 	case next.Resumed.lacks(p.Position), h.of.succeeds(next.Place):
 		rewound = next.mayBeOf(h.of.Place)
 		h.rewinds++
-	default:
-		h.doubt = h.doubt.with(h.lostSince(*p, seen, next, u.Strays()))
+	case !next.seals.scans.spells(h.of.Started): // otherwise it was shut down, with all that it had
+		h.lastDoubt = h.doubtOf(*p, seen, next)
+		h.doubts = append(h.doubts, h.lastDoubt)
 	}
 	if next.Resumed.lacks(p.Position) || rewound {
 		p.Position = Position{}
 	}
 	p.Confirmed, p.Alive = p.Position, time.Now()
-	h.of, h.flushed, h.snapshot, h.senders, h.quorum = next.Run, 0, "", nil, quorum{}
-	u.RelyOn(nil)
-	h.recovered = time.Time{}
-	h.received, h.readings, h.preceding, h.latest = nil, nil, milestone{}, milestone{lsn: next.Resumed.LSN, before: h.nextMoment()}
+	h.of, h.flushed, h.snapshot, h.senders, h.recovered = next.Run, 0, "", senders{}, time.Time{}
+	h.received, h.preceding, h.latest = nil, milestone{}, milestone{lsn: next.Resumed.LSN, flushed: next.Resumed.LSN, before: h.nextMoment()}
 	return rewound
 }
 
-// lostSince returns when a client may have been told of a commit that the next run lacks, given the count of backend.Strays.
-// Every client that was answered since then is ended, so whatever proves more of a successor belongs here.
+// sharedWith returns how much of the primary's log the next run is known to have.
 // Being ahead of the primary proves nothing by itself, since a copy may have got there by a history of its own.
-func (h *history) lostSince(p Progress, seen Sighting, next answer, strays uint64) Doubt {
+func (h *history) sharedWith(p Progress, seen Sighting, next answer) Heritage {
 	fork, slot := next.Resumed.LSN, cmp.Or(seen.Slot, next.Slot)
-	ranBeside := next.Born.Before(p.Alive)
-	followed := h.isPromoted(p, seen, next) && (seen.Follows == h.of.Started || ranBeside && feeds(h.senders, slot, fork))
-	has := func(m milestone) bool {
-		return m.lsn != 0 && m.lsn <= fork && (followed || next.rejoined || next.vouched || slices.Contains(next.seals.commits, m.seal))
+	if h.isPromoted(p, seen, next) && (seen.Follows == h.of.Started || next.Born.Before(p.Alive) && h.senders.feed(slot, fork)) {
+		return Heritage{fork, seen.Settled}
 	}
-	since := always
+	return next.vouched
+}
+
+// doubtOf returns which replies may have told of a commit that the next run lacks.
+// Their clients are ended, so whatever proves more of a successor belongs here.
+func (h *history) doubtOf(p Progress, seen Sighting, next answer) Doubt {
+	d := Doubt{since: always, shared: h.sharedWith(p, seen, next), commits: next.commits}
 	for _, m := range []milestone{h.preceding, h.latest} {
-		if has(m) {
-			since = m.before
+		if d.shared.has(m.lsn, m.horizon) || m.flushed <= next.Resumed.LSN && slices.Contains(next.seals.commits, m.seal) {
+			d.since = m.before
 		}
 	}
-	switch {
-	case next.seals.scans.spells(h.of.Started): // it was shut down, with all that it had
-		return Doubt{}
-	case strays != h.quorum.strays:
-	case followed && ranBeside: // what it had received beyond the fork is no whole record
-		return Doubt{max(since, h.quorum.coveredUntil(slot, max(fork, seen.LSN), h.readings)), since}
-	case h.isVouched(p, next), next.vouched && len(h.quorum.all) > 0 && h.quorum.spare() == 0 && h.quorum.past <= fork:
-		return Doubt{unchecked: since}
-	}
-	return Doubt{all: since}
+	return d
 }
 
 // isPromoted reports whether the next run's recovery has ended in a promotion to the next timeline, and not after a crash in a history of its own.
@@ -149,66 +138,13 @@ func (h *history) isPromoted(p Progress, seen Sighting, next answer) bool {
 }
 
 // endsAt reports whether a log is the primary's as of the last check, but for what a shutdown adds: a checkpoint, which an archive puts in a new file.
-func (h *history) endsAt(lsn uint64) bool {
+func (h *history) endsAt(next Heritage) bool {
 	const checkpoint, file = 1 << 10, 16 << 20
-	nextFile := h.flushed - h.flushed%file + file
-	return h.latest.lsn <= lsn && (lsn < h.flushed+checkpoint || nextFile <= lsn && lsn < nextFile+checkpoint)
-}
-
-// noteStandby notes how much the members of the quorum have received since the last check, if they have run since before that.
-// The reports were asked for after a moment.
-func (u *Upstream) noteStandby(reports []Report, asked Moment) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	h, m := &u.history, u.memory
-	for _, r := range reports {
-		if !h.isMember(m, r) {
-			continue
-		}
-		slot := m.slotOf(r)
-		if 0 < m.LSN && m.LSN <= r.LSN && h.quorum.waitsFor(slot, r.LSN) {
-			h.received = h.received.with(receipt{r.LSN, r.Answered}, mostReceipts)
-		}
-		h.readings = slices.DeleteFunc(h.readings, func(old reading) bool { return old.slot == slot && old.lsn == r.LSN && old.at < asked })
-		h.readings = append(h.readings[max(0, len(h.readings)-mostReceipts):], reading{slot, r.LSN, asked})
-	}
-}
-
-// isMember reports whether a standby is in the quorum, and has run since before the last check.
-func (h *history) isMember(m Memory, r Report) bool {
-	return r.State == Standby && r.System == m.System && r.Born.Before(m.Alive) && feeds(h.quorum.all, m.slotOf(r), r.LSN)
+	lsn, nextFile := next.LSN, h.flushed-h.flushed%file+file
+	return next.has(h.latest.lsn, h.latest.horizon) && (lsn < h.flushed+checkpoint || nextFile <= lsn && lsn < nextFile+checkpoint)
 }
 
 func (m Memory) slotOf(r Report) string { return cmp.Or(r.Slot, m.sighting(r.Run).Slot) }
-
-const mostReceipts = 64
-
-// receipt is how much of the log a standby had at one time.
-type receipt struct {
-	lsn uint64
-	at  time.Time
-}
-
-// receipts are in the order of the log.
-type receipts []receipt
-
-func (rs receipts) with(r receipt, most int) receipts {
-	if len(rs) > 0 && r.lsn <= rs[len(rs)-1].lsn {
-		return rs
-	}
-	return append(rs[max(0, len(rs)-most+1):], r)
-}
-
-// areWithin reports whether a run that began at born has recovered, up to lsn, all that the standby had from the one before.
-// A later receipt may include the new run's log, so the last before born counts, or else the first.
-func (rs receipts) areWithin(lsn uint64, born time.Time) bool {
-	for i, r := range slices.Backward(rs) {
-		if i == 0 || r.at.Before(born) {
-			return r.lsn <= lsn
-		}
-	}
-	return false
-}
 
 // pass takes what a check has read. While no transaction ends, the log that a successor needs does not grow.
 func (h *history) pass(m milestone, snapshot string) {
@@ -233,10 +169,7 @@ func (h *history) advance(kept *Position, now Position, quiet bool) {
 // followHistory is the health check's part.
 func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 	began, moment := time.Now(), u.history.nextMoment()
-	strays, senders := u.Strays(), readSenders(ctx, c)
-	if c.Generation == u.Generation() {
-		u.RelyOn(senders.reliable())
-	}
+	senders := readSenders(ctx, c)
 	rows, err := c.QueryIfAllowed(ctx, progressSQL)
 	switch {
 	case err != nil:
@@ -246,20 +179,21 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 			u.log.Warn("cannot read the position in the log, so a crash or failover outside a pause disconnects all clients")
 		})
 		return nil
-	case len(rows) != 1 || len(rows[0]) != 4:
+	case len(rows) != 1 || len(rows[0]) != 5:
 		return backend.ErrShape
 	}
 	var q questions
 	row := rows[0]
-	now, seal := Position{q.number(row[0]), q.number(row[1])}, readCommitSeal(ctx, c)
+	now, end, seal := Position{q.number(row[0]), q.number(row[1])}, q.number(row[4]), readCommitSeal(ctx, c)
+	if len(senders.all) > 0 || len(u.Hosts()) > 1 {
+		u.WantBookmarks()
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if h := &u.history; q.err == nil && c.Generation == u.Generation() && moment > h.latest.before {
-		u.memory.Alive, h.received, h.readings = began, nil, nil
+		u.memory.Alive, h.received, h.senders = began, nil, senders
 		h.advance(&u.memory.Position, now, row[2] == "t" && row[3] != h.snapshot)
-		h.pass(milestone{now.LSN, moment, seal}, row[3])
-		h.senders, h.quorum = senders.all, h.quorum.follow(senders, strays, now.LSN)
-		h.quorum.demand(h.latest.lsn, began)
+		h.pass(milestone{end, now.XID, moment, seal, now.LSN}, row[3])
 	}
 	return q.err
 }

@@ -43,16 +43,16 @@ func TestStandbysReceiptFromTheNextRunHidesNoEarlierOne(t *testing.T) {
 		want  bool
 	}{
 		"none":                               {nil, false},
-		"one in the outage, one too late":    {[]receipt{{100, before}, {120, after}}, true},
-		"one in the recovery, one too late":  {[]receipt{{100, after}, {120, after}}, true},
-		"only one that is too late":          {[]receipt{{120, after}}, false},
-		"the old run went on past the first": {[]receipt{{90, before}, {110, before}, {110, after}}, false},
+		"one in the outage, one too late":    {[]receipt{{"", 0, 100, before}, {"", 0, 120, after}}, true},
+		"one in the recovery, one too late":  {[]receipt{{"", 0, 100, after}, {"", 0, 120, after}}, true},
+		"only one that is too late":          {[]receipt{{"", 0, 120, after}}, false},
+		"the old run went on past the first": {[]receipt{{"", 0, 90, before}, {"", 0, 110, before}, {"", 0, 110, after}}, false},
 	} {
 		var rs receipts
 		for _, r := range c.taken {
 			rs = rs.with(r, mostReceipts)
 		}
-		if got := rs.areWithin(recovered, born); got != c.want {
+		if _, got := rs.within(recovered, born); got != c.want {
 			t.Errorf("%s: %v", name, got)
 		}
 	}

@@ -51,7 +51,7 @@ func (t *trail) note(primary Place, lsn uint64, at time.Time) {
 	} else if primary.succeeds(t.of) || !primary.mayBeOf(t.of) {
 		t.receipts, t.unbroken = nil, primary.mayBeOf(t.of)
 	}
-	t.of, t.seen, t.receipts = primary, at, t.receipts.with(receipt{lsn, at}, int(backend.MostLag/scoutInterval)*2)
+	t.of, t.seen, t.receipts = primary, at, t.receipts.with(receipt{lsn: lsn, at: at}, int(backend.MostLag/scoutInterval)*2)
 }
 
 // lag stands still while no primary answers, since the standby then misses nothing new.

@@ -34,6 +34,7 @@ type Sighting struct {
 
 	Standby  bool      // this run has been seen in recovery, so it was promoted under the node's eyes, if at all
 	LSN      uint64    // how far it had got then
+	Settled  uint64    // likewise; see Report
 	Harmless time.Time // when it was last seen so, or beside a primary that took no rows from the node
 	Follows  string    // the Started of a primary with which it has kept pace. Its own timeline shows late, and may be a namesake
 	Slot     string    // the last replication slot that it has named
@@ -149,7 +150,7 @@ func (m Memory) observe(r Report, all []Report, paused bool) Sighting {
 
 // observeFollower is observe for a server that takes no writes, of whose run so much is known.
 func (m Memory) observeFollower(r Report, known Sighting, all []Report) Sighting {
-	s := Sighting{Run: r.Run, At: r.Asked, Harmless: r.Asked, Standby: r.State == Standby || known.isWatched(), LSN: r.LSN, Follows: known.Follows, Slot: cmp.Or(r.Slot, known.Slot)}
+	s := Sighting{Run: r.Run, At: r.Asked, Harmless: r.Asked, Standby: r.State == Standby || known.isWatched(), LSN: r.LSN, Settled: max(r.Settled, known.Settled), Follows: known.Follows, Slot: cmp.Or(r.Slot, known.Slot)}
 	if last := m.Others[r.Address]; last.Started == r.Started || last.LSN == r.LSN { // or it has been rebuilt
 		s.AheadOf = last.AheadOf
 	}

@@ -1,46 +1,89 @@
 package primary
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 )
 
-// A standby replays a server's log only if that continues its own. So one that all commits waited for vouches for a primary that has
-// crashed, once it has replayed past the end of that one's recovery. Commits wait for it anyway, so only reads lose by waiting too.
+// A standby replays a server's log only if that continues its own. So once it has replayed past the end of a crashed primary's recovery,
+// the new run has all that the standby had from the one before. If commits wait for a standby anyway, only reads lose by waiting too.
 
 // rejoinWait is a little over the default wal_retrieve_retry_interval.
 const rejoinWait = 7 * time.Second
 
 var errRejoining = errors.New("the primary has recovered from a crash, and its synchronous standby has yet to follow it; clients can stay if it does")
 
-// hasRecovered reports whether a run at the primary's address has at least as much log as that standby had from the one before.
-func (h *history) hasRecovered(p Progress, next answer) bool {
-	return next.Address == h.of.Address && next.Born.After(p.Alive) && h.received.areWithin(next.Resumed.LSN, next.Born)
+// noteStandbys notes how much the primary's standbys have received since the last check.
+func (u *Upstream) noteStandbys(reports []Report) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	h, m := &u.history, u.memory
+	for _, r := range slices.SortedFunc(slices.Values(reports), func(a, b Report) int { return cmp.Compare(b.LSN, a.LSN) }) {
+		if h.hasFed(m, r) && 0 < m.LSN && m.LSN <= r.LSN {
+			h.received = h.received.with(receipt{r.Started, r.Settled, r.LSN, r.Answered}, mostReceipts)
+		}
+	}
 }
 
-// isVouched reports whether it has also shown that it is no copy.
-func (h *history) isVouched(p Progress, next answer) bool {
-	sealed := h.latest.lsn != 0 && h.latest.lsn <= next.Resumed.LSN && slices.Contains(next.seals.commits, h.latest.seal)
-	return (sealed || next.rejoined) && h.hasRecovered(p, next)
+// hasFed reports whether a server was the primary's standby at the last check, and has run since before that.
+func (h *history) hasFed(m Memory, r Report) bool {
+	return r.State == Standby && r.System == m.System && r.Born.Before(m.Alive) && h.senders.feed(m.slotOf(r), r.LSN)
 }
 
-// awaitStandby notes in next whether the standby has rejoined it, and fails while that is worth waiting for.
+const mostReceipts = 64
+
+// receipt is how much of the log a standby had at one time.
+type receipt struct {
+	standby string // its Started, where that matters
+	settled uint64 // likewise; see Report
+	lsn     uint64
+	at      time.Time
+}
+
+// receipts are in the order of the log.
+type receipts []receipt
+
+func (rs receipts) with(r receipt, most int) receipts {
+	if len(rs) > 0 && r.lsn <= rs[len(rs)-1].lsn {
+		if last := &rs[len(rs)-1]; r.lsn == last.lsn && r.standby == last.standby { // it may have replayed more of that
+			last.settled = max(last.settled, r.settled)
+		}
+		return rs
+	}
+	return append(rs[max(0, len(rs)-most+1):], r)
+}
+
+// within returns the most that a standby had from the run before one that began at born, if that has recovered as much, up to lsn.
+// A later receipt may include the new run's log, so the last before born counts, or else the first.
+func (rs receipts) within(lsn uint64, born time.Time) (_ receipt, ok bool) {
+	for i, r := range slices.Backward(rs) {
+		if i == 0 || r.at.Before(born) {
+			return r, r.lsn <= lsn
+		}
+	}
+	return receipt{}, false
+}
+
+// awaitStandby notes in next how much of the log it shares, once a standby has rejoined it. It fails while that is worth waiting for.
 func (r *roll) awaitStandby(next *answer) error {
 	u := r.u
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	h, m := &u.history, u.memory
-	i := slices.IndexFunc(r.answers, func(a answer) bool { return h.isMember(m, a.Report) && h.quorum.waitsFor(m.slotOf(a.Report), a.LSN) })
-	if i < 0 || !h.hasRecovered(m.Progress, *next) || next.seals.scans.spells(h.of.Started) {
+	h := &u.history
+	had, recovered := h.received.within(next.Resumed.LSN, next.Born)
+	i := slices.IndexFunc(r.answers, func(a answer) bool { return a.State == Standby && a.Started == had.standby })
+	if !recovered || i < 0 || next.Address != h.of.Address || !next.Born.After(u.memory.Alive) || next.seals.scans.spells(h.of.Started) {
 		return nil
 	}
 	if h.recovered.IsZero() {
 		h.recovered = time.Now()
 	}
-	next.rejoined = r.answers[i].replay.lsn > next.Resumed.LSN
-	if next.rejoined || slices.Contains(next.seals.commits, h.latest.seal) || r.orders.Named != "" || time.Since(h.recovered) > rejoinWait {
-		return nil
+	if r.answers[i].replay.lsn > next.Resumed.LSN {
+		next.vouched = Heritage{had.lsn, had.settled}
+	} else if h.senders.awaited && r.orders.Named == "" && time.Since(h.recovered) < rejoinWait {
+		return errRejoining
 	}
-	return errRejoining
+	return nil
 }

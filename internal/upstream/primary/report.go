@@ -65,6 +65,7 @@ type Report struct {
 	Born     time.Time // when the run began; zero if unknown
 	LSN      uint64    // how far its log goes
 	Slot     string    // its primary_slot_name
+	Settled  uint64    // of a Standby: it had replayed the end of every transaction before this one
 
 	// The rest is of a Writable one.
 	Resumed   Resumption

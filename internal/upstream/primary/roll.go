@@ -21,13 +21,12 @@ type roll struct {
 	orders     Orders
 	generation uint64 // when it began
 	primary    string // likewise
-	began      Moment
-	early      bool // the primary has not had connect-timeout to answer
+	early      bool   // the primary has not had connect-timeout to answer
 	answers    []answer
 }
 
 func (u *Upstream) newRoll(by caller, paused bool) *roll {
-	r := &roll{u: u, by: by, orders: Orders{Fenced: u.Config().Fenced, Paused: paused}, generation: u.Generation(), primary: u.Primary(), began: u.history.nextMoment()}
+	r := &roll{u: u, by: by, orders: Orders{Fenced: u.Config().Fenced, Paused: paused}, generation: u.Generation(), primary: u.Primary()}
 	for _, address := range u.preferred() {
 		r.answers = append(r.answers, answer{Report: Report{Run: Run{Place: Place{Address: address}}}})
 	}
@@ -133,7 +132,7 @@ func (r *roll) conclude(ctx context.Context) (*backend.Conn, error) {
 		return r.takeBackend(errOvertaken)
 	}
 	was, choice := u.Memory(), r.choose(ctx)
-	u.noteStandby(r.reports(), r.began)
+	u.noteStandbys(r.reports())
 	if choice.Objection != nil && r.by.kind == backend.Own {
 		u.candidate.Store(&choice.Candidate)
 	}
@@ -204,13 +203,7 @@ func (r *roll) enter(ctx context.Context, was Memory, choice Choice, chosen answ
 		u.lookBack(ctx)
 	}
 	if isNew || was.Contested {
-		var vouched string
-		u.mu.Lock()
-		if u.history.isVouched(u.memory.Progress, chosen) {
-			vouched = u.history.of.Started
-		}
-		u.mu.Unlock()
-		if err := u.announce(ctx, Appointment{chosen.Run, seen.Follows, seen.Slot, vouched}); err != nil {
+		if err := u.announce(ctx, Appointment{chosen.Run, seen.Follows, seen.Slot, seen.Settled, was.Started, chosen.vouched}); err != nil {
 			return err
 		}
 	}
@@ -218,6 +211,7 @@ func (r *roll) enter(ctx context.Context, was Memory, choice Choice, chosen answ
 		u.keep(next)
 		return nil
 	}
+	seen = u.weigh(ctx, seen, &chosen)
 	u.mu.Lock()
 	if !u.mayUse(chosen.Run) {
 		u.mu.Unlock()
@@ -226,10 +220,6 @@ func (r *roll) enter(ctx context.Context, was Memory, choice Choice, chosen answ
 	if next.mayBeOf(was.Place) {
 		next.Progress = u.memory.Progress
 	}
-	if a := u.appointed; a != nil && a.Follows+a.Slot != "" {
-		seen = Sighting{Standby: true, LSN: chosen.LSN, Follows: a.Follows, Slot: a.Slot}
-	}
-	chosen.vouched = u.appointed != nil && u.appointed.Vouched != "" && u.appointed.Vouched == u.history.of.Started
 	rewound := u.resume(&next.Progress, seen, chosen)
 	u.remember(next)
 	u.started, u.inherited = chosen.Started, false
@@ -245,6 +235,25 @@ func (r *roll) enter(ctx context.Context, was Memory, choice Choice, chosen answ
 		u.log.Warn("the primary lacks commits that its predecessor had, so all clients are disconnected")
 	}
 	return nil
+}
+
+// weigh adds to the evidence on a new run what the node's newest process has seen of it, and which commits it has.
+func (u *Upstream) weigh(ctx context.Context, seen Sighting, next *answer) Sighting {
+	u.mu.Lock()
+	if a := u.appointed; a != nil {
+		if a.Follows+a.Slot != "" {
+			seen = Sighting{Standby: true, LSN: next.LSN, Settled: a.Settled, Follows: a.Follows, Slot: a.Slot}
+		}
+		if a.Succeeds == u.history.of.Started {
+			next.vouched = a.Shares
+		}
+	}
+	shared := u.history.sharedWith(u.memory.Progress, seen, *next).LSN
+	u.mu.Unlock()
+	if shared != 0 {
+		next.commits = u.askCommits(ctx, next.conn, shared)
+	}
+	return seen
 }
 
 // admit gives a's backend its generation, if it is of the run in use.

@@ -21,9 +21,10 @@ type Change = backend.Change
 // Upstream is the set of hosts of which one is the primary. It is safe for concurrent use.
 type Upstream struct {
 	*backend.Dialer
-	log    *slog.Logger
-	herald Herald
-	listen func(context.Context, *backend.Conn) // see SetListener
+	log      *slog.Logger
+	herald   Herald
+	listen   func(context.Context, *backend.Conn) // see SetListener
+	audience func() []*Told                       // see SetAudience
 
 	generation atomic.Uint64                // written under mu
 	silent     atomic.Bool                  // the primary has not answered the proxy's own login in time, nor any since
@@ -58,7 +59,7 @@ func NewUpstream(config backend.Config, log *slog.Logger) (*Upstream, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := &Upstream{Dialer: dialer, log: log, listen: func(context.Context, *backend.Conn) {}}
+	u := &Upstream{Dialer: dialer, log: log, listen: func(context.Context, *backend.Conn) {}, audience: func() []*Told { return nil }}
 	u.tenure, u.endTenure = context.WithCancel(context.Background())
 	return u, nil
 }

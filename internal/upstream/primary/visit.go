@@ -27,6 +27,8 @@ FROM pg_control_checkpoint(), pg_control_recovery()`
 	resumedSQL = backend.Alike + `SELECT COALESCE(pg_last_wal_replay_lsn(), checkpoint_lsn) - '0/0',
 (split_part(next_xid, ':', 1)::int8 << 32) + split_part(next_xid, ':', 2)::int8, pg_last_wal_replay_lsn() IS NULL FROM pg_control_checkpoint()`
 
+	settledSQL = backend.Alike + "SELECT CASE WHEN pg_is_in_recovery() THEN pg_snapshot_xmin(pg_current_snapshot()) ELSE '0' END"
+
 	slotSQL  = "SHOW primary_slot_name"
 	stuckSQL = backend.Alike + "SELECT current_setting('synchronous_standby_names'), " + backend.CandidatesSQL
 )
@@ -45,13 +47,13 @@ func (u *Upstream) ownCaller() caller { return caller{login: u.Own(), kind: back
 // answer is what came of a login at one host. Only a server of the wanted kind leaves a backend.
 type answer struct {
 	Report
-	seals    seals
-	rejoined bool   // see awaitStandby
-	vouched  bool   // see Appointment
-	replay   replay // of a standby
-	nodes    uint64 // that use it, if the upstream wants one
-	conn     *backend.Conn
-	err      error
+	seals   seals
+	vouched Heritage        // what a standby has shown it to have; see awaitStandby
+	commits map[uint64]bool // see askCommits
+	replay  replay          // of a standby
+	nodes   uint64          // that use it, if the upstream wants one
+	conn    *backend.Conn
+	err     error
 }
 
 func silence(address string) Report {
@@ -186,6 +188,9 @@ func (q *questions) readLog(a *answer) {
 	sql := writtenSQL
 	if a.State == Standby {
 		sql = receivedSQL
+		if row := q.ask(settledSQL, 1); row != nil { // first, so that the position covers it
+			a.Settled = q.number(row[0])
+		}
 	}
 	if row := q.ask(sql, 2); row != nil {
 		a.Timeline, a.LSN = q.number(row[0]), q.number(row[1])

@@ -148,7 +148,7 @@ func (s *site) play(ctx context.Context, r round) (*Result, error) {
 		return nil, err
 	}
 
-	result := judge(w, log, events, s.witness.lastSent())
+	result := judge(w, log, events, s.witness.lastSent(), s.witness.passed)
 	if result.Audit, err = audit.Check(ctx, s.primary.URL, w, log); err != nil {
 		return nil, err
 	}

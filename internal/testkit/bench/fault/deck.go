@@ -66,8 +66,10 @@ type event struct {
 	node     int
 	from, to time.Duration
 	undone   time.Duration
-	unproved bool // no node can tell that the primary's next run has lost nothing
-	unsealed bool // nor that it has anything, so no client may stay
+	// lost is when the primary had ended, if it did, and lastCommit when the last merged row was sent that was confirmed by then.
+	lost, lastCommit time.Duration
+	unproved         bool // no node can tell that the primary's next run has lost nothing
+	unsealed         bool // nor that it has anything, so no client may stay
 }
 
 func (s *site) shuffle() (deck []kind) {
@@ -107,7 +109,7 @@ func (s *site) deal(ctx context.Context, run *load.Run) ([]event, error) {
 		e.unsealed = !s.tracks && k.name == crash.name && s.standby == nil
 		e.unproved = s.standby == nil
 		if err = k.inject(s, ctx, n); err == nil {
-			e.undone = time.Since(run.Began())
+			e.undone, e.lost, s.lost = time.Since(run.Began()), s.lost, 0
 			err = s.awaitRecovery(ctx, run)
 		}
 		if err != nil {
@@ -239,8 +241,14 @@ func (s *site) delay(ctx context.Context, n *node, d time.Duration) error {
 	return load.Sleep(ctx, d)
 }
 
+func (s *site) losePrimary() error {
+	err := s.primary.Crash()
+	s.lost = time.Since(s.load.Began())
+	return err
+}
+
 func (s *site) crashPrimary(ctx context.Context, _ *node) error {
-	if err := s.primary.Crash(); err != nil {
+	if err := s.losePrimary(); err != nil {
 		return err
 	}
 	err := s.primary.Restart(ctx)
@@ -262,7 +270,7 @@ func (s *site) namePrimary(ctx context.Context, n *node) error {
 
 // promote loses the primary for good. The rest of the round has no standby.
 func (s *site) promote(ctx context.Context, _ *node) error {
-	if err := s.primary.Crash(); err != nil {
+	if err := s.losePrimary(); err != nil {
 		return err
 	}
 	s.primary, s.standby = s.standby, nil

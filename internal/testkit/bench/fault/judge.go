@@ -30,8 +30,8 @@ type failure struct {
 	// late is true if it went unsent into a connection whose last statement had failed.
 	// A node that loses a backend reports the error, and closes the connection afterwards.
 	late bool
-	// unchecked is when the client last had an answer that had passed through, behind which its backend may have been lost.
-	unchecked time.Duration
+	// saw is when the client had its last answer, unless that was a flush's commit, which a synchronous standby has.
+	saw time.Duration
 }
 
 // rejected reports whether the connection ended between the statement's own error and its ReadyForQuery, or the ROLLBACK.
@@ -63,16 +63,18 @@ func (e event) explains(f failure) bool {
 }
 
 // dismisses reports whether the node has ended a client that a crash may have misled, while its request waited there.
+// With a synchronous standby, that is only one whose last answer may have shown a commit behind the last that any node has confirmed.
 // A row of a flush that was rolled back waits again, though a link has carried it. The audit demands that it is not stored.
 func (e event) dismisses(f failure) bool {
-	misled := e.unproved && e.kind.reach == breaksPrimary || e.kind.reach >= breaksPrimary && f.unchecked > e.from
+	misled := e.unproved && e.kind.reach == breaksPrimary || e.lastCommit != 0 && f.saw >= e.lastCommit
 	return misled && f.Code == shuttingDown && f.route != sentAlone
 }
 
 // judge finds the fault that explains each failure in the log. It rewrites the
 // attempts that a node turned away unrun, or that had their error before it was killed,
 // as failed. The audit then checks that they are not stored, and that such an error is their own.
-func judge(w *workload.Workload, log *record.Log, events []event, routes map[record.Token]route) *Result {
+func judge(w *workload.Workload, log *record.Log, events []event, routes map[record.Token]route, passed map[record.Token]bool) *Result {
+	noteLastCommits(w, log, events, passed)
 	result := newResult()
 	tallies := make([]Tally, len(events))
 	for _, c := range log.Clients {
@@ -92,7 +94,7 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 			}
 			f := failure{Attempt: a, route: routes[token]}
 			f.passed = w.Row(token, a.Due).InTransaction || (a.Code != unknownOutcome && f.route == unsent && mayParse(w, &c, n))
-			f.unchecked = passedBefore(w, &c, n, routes)
+			f.saw = sawBefore(w, &c, n, passed)
 			f.late = a.Code == record.Code{} && f.route == unsent && followsError(w, &c, n)
 			if i := lastIndex(events, func(e event) bool { return e.explains(f) }); i >= 0 {
 				if events[i].storesNothing(f) {
@@ -157,16 +159,42 @@ func followsError(w *workload.Workload, c *record.Client, n int) bool {
 	return before.Outcome == record.Failed || (before.Outcome == record.Acked && before.Flags == 0 && rowOf(w, c, n-1).ReadBack)
 }
 
-// passedBefore returns when the statement before attempt n on its connection was answered, if that did not merge. Otherwise it returns 0.
-func passedBefore(w *workload.Workload, c *record.Client, n int, routes map[record.Token]route) time.Duration {
-	if firstOnConnection(c, n) == n {
-		return 0
-	}
-	before, row := &c.Attempts[n-1], rowOf(w, c, n-1)
-	if before.Outcome == record.Failed || row.ReadBack || row.InTransaction || row.Kind == workload.Select || routes[record.NewToken(c.ID, n-1)] == sentAlone {
-		return before.Done
+// isMerged reports whether a flush has committed attempt n.
+func isMerged(w *workload.Workload, c *record.Client, n int, passed map[record.Token]bool) bool {
+	return c.Attempts[n].Outcome == record.Acked && !passed[record.NewToken(c.ID, n)] && rowOf(w, c, n).Kind != workload.Select
+}
+
+// sawBefore returns failure.saw for attempt n.
+func sawBefore(w *workload.Workload, c *record.Client, n int, passed map[record.Token]bool) time.Duration {
+	for i := n - 1; i >= firstOnConnection(c, n); i-- {
+		switch a := &c.Attempts[i]; {
+		case c.ReadBacks[i] != 0:
+			return c.ReadBacks[i]
+		case isMerged(w, c, i, passed):
+			return 0
+		case !a.Code.Refusal():
+			return a.Done
+		}
 	}
 	return 0
+}
+
+// noteLastCommits fills in each event's lastCommit.
+func noteLastCommits(w *workload.Workload, log *record.Log, events []event, passed map[record.Token]bool) {
+	for i := range events {
+		e := &events[i]
+		if e.lost == 0 {
+			continue
+		}
+		for _, c := range log.Clients {
+			for n, a := range slices.Backward(c.Attempts) {
+				if a.Done < e.lost && isMerged(w, &c, n, passed) {
+					e.lastCommit = max(e.lastCommit, a.Sent)
+					break
+				}
+			}
+		}
+	}
 }
 
 func lastIndex[E any](list []E, match func(E) bool) int {

@@ -50,7 +50,7 @@ func TestJudge(t *testing.T) {
 			attempts := record.Attempts{{Sent: s, Done: 2 * s}, c.attempt}
 			log := &record.Log{Clients: []record.Client{{Attempts: attempts, Connects: []record.Connect{{At: -s}}}}}
 			events := []event{{kind: kind{name: "fault", reach: c.reach}, from: 10 * s, to: 12 * s}}
-			result := judge(w, log, events, map[record.Token]route{record.NewToken(0, 1): c.route})
+			result := judge(w, log, events, map[record.Token]route{record.NewToken(0, 1): c.route}, nil)
 			if result.Clean() != c.explained {
 				t.Errorf("want explained = %v, got\n%v", c.explained, result)
 			}
@@ -74,7 +74,7 @@ func TestCloseAfterAnErrorMustStoreNothing(t *testing.T) {
 		{Outcome: record.Uncertain, Sent: 11 * s, Done: 12 * s},
 	}
 	log := &record.Log{Clients: []record.Client{{Attempts: attempts, Connects: []record.Connect{{At: -s}}}}}
-	result := judge(w, log, []event{{kind: kind{reach: breaksLinks}, from: 10 * s, to: 12 * s}}, nil)
+	result := judge(w, log, []event{{kind: kind{reach: breaksLinks}, from: 10 * s, to: 12 * s}}, nil, nil)
 	if !result.Clean() || attempts[2].Outcome != record.Failed || !attempts[2].Code.Refusal() {
 		t.Errorf("the last attempt is %v:\n%v", attempts[2].Outcome, result)
 	}
@@ -137,6 +137,36 @@ func TestDismissalIsExcusedOnlyForARowThatIsNotStored(t *testing.T) {
 		f := failure{Attempt: &record.Attempt{Outcome: record.Uncertain, Code: shuttingDown}, route: c.route}
 		if e.explains(f) != c.excused || e.storesNothing(f) != c.excused {
 			t.Errorf("%+v: explained %t, and audited as not stored %t", c, e.explains(f), e.storesNothing(f))
+		}
+	}
+}
+
+// With a synchronous standby, a failover may end only a client whose last answer no confirmed commit has followed.
+func TestFailoverEndsOnlyClientsThatSawPastTheLastCommit(t *testing.T) {
+	const ms = time.Millisecond
+	w, err := workload.New(workload.Defaults())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		done, readBack  time.Duration
+		passed, excused bool
+	}{
+		"the last merged row":               {done: 104 * ms},
+		"a row alone, before the last":      {done: 101 * ms, passed: true},
+		"a row alone, behind it":            {done: 103 * ms, passed: true, excused: true},
+		"a read before the last merged row": {done: 50 * ms, readBack: 101 * ms},
+		"a read behind it":                  {done: 50 * ms, readBack: 103 * ms, excused: true},
+	} {
+		log := &record.Log{Clients: []record.Client{{
+			Attempts:  record.Attempts{{Outcome: record.Acked, Sent: c.done - ms, Done: c.done}, {Outcome: record.Uncertain, Code: shuttingDown, Sent: 150 * ms, Done: 300 * ms}},
+			ReadBacks: map[int]time.Duration{0: c.readBack}, Connects: []record.Connect{{At: -ms}},
+		}, {
+			ID: 1, Attempts: record.Attempts{{Outcome: record.Acked, Sent: 102 * ms, Done: 104 * ms}}, Connects: []record.Connect{{At: -ms}},
+		}}}
+		events := []event{{kind: kind{reach: breaksPrimary}, from: 100 * ms, lost: 110 * ms, to: 400 * ms}}
+		if result := judge(w, log, events, nil, map[record.Token]bool{record.NewToken(0, 0): c.passed}); result.Clean() != c.excused {
+			t.Errorf("%s:\n%v", name, result)
 		}
 	}
 }

@@ -29,6 +29,7 @@ type site struct {
 	random  *rand.Rand
 	witness *witness
 	load    *load.Run
+	lost    time.Duration // see event
 
 	servers []*localpg.Server // all that have files
 	primary *localpg.Server

@@ -15,6 +15,9 @@ import (
 // keep only each link's last exchange that carried any.
 type witness struct {
 	links sync.Map // *faultlink.Link to *exchange
+
+	mu     sync.Mutex
+	passed map[record.Token]bool // the rows that have gone on a link that is no flush's
 }
 
 // exchange is written by its link's rule calls towards the server, which are in order.
@@ -38,8 +41,19 @@ func (w *witness) observe(m faultlink.Message) {
 		if last.over {
 			last.tokens, last.over = last.tokens[:0], false
 		}
-		last.tokens = append(last.tokens, token)
+		if last.tokens = append(last.tokens, token); !m.Link.IsFlush() {
+			w.notePassed(token)
+		}
 	}
+}
+
+func (w *witness) notePassed(token record.Token) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.passed == nil {
+		w.passed = map[record.Token]bool{}
+	}
+	w.passed[token] = true
 }
 
 // route is how a row travelled to the server.

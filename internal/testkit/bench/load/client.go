@@ -43,10 +43,11 @@ type client struct {
 	uses      []uint8       // likewise, as far as its driver counts them
 	refreshed time.Duration // when the connection's deadline was last moved
 
-	rows     []workload.Row // the attempts under way
-	next     time.Duration  // at a fixed rate, when the next attempt is due
-	attempts record.Attempts
-	connects []connect
+	rows      []workload.Row // the attempts under way
+	next      time.Duration  // at a fixed rate, when the next attempt is due
+	attempts  record.Attempts
+	connects  []connect
+	readBacks map[int]time.Duration
 }
 
 type connect struct {
@@ -187,10 +188,19 @@ func (c *client) send(due, now time.Duration) error {
 			a.Done = c.run.now()
 		}
 		if err == nil && a.Outcome == record.Acked && c.rows[i].ReadBack {
-			err = c.readBack(&c.rows[i], a)
+			if err = c.readBack(&c.rows[i], a); a.Flags&(record.Seen|record.Unseen) != 0 {
+				c.noteReadBack(first + i)
+			}
 		}
 	}
 	return err
+}
+
+func (c *client) noteReadBack(attempt int) {
+	if c.readBacks == nil {
+		c.readBacks = map[int]time.Duration{}
+	}
+	c.readBacks[attempt] = c.run.now()
 }
 
 // plan makes an attempt's row. A racing row is offered to the next node, where the first
@@ -218,7 +228,7 @@ func (c *client) extendDeadline(now time.Duration) {
 }
 
 func (c *client) record(began time.Time) record.Client {
-	out := record.Client{ID: c.id, Attempts: c.attempts, Next: c.next}
+	out := record.Client{ID: c.id, Attempts: c.attempts, ReadBacks: c.readBacks, Next: c.next}
 	for _, made := range c.connects {
 		out.Connects = append(out.Connects, record.Connect{At: made.at.Sub(began), Node: uint8(made.node)})
 	}

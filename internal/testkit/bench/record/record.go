@@ -98,10 +98,11 @@ type Connect struct {
 
 // Client is everything that one client did.
 type Client struct {
-	ID       int
-	Attempts Attempts // in the order sent; the index is the token's
-	Connects []Connect
-	Next     time.Duration // at a fixed rate, when the first attempt never sent was due
+	ID        int
+	Attempts  Attempts // in the order sent; the index is the token's
+	Connects  []Connect
+	ReadBacks map[int]time.Duration // by attempt, when the select of its row was answered
+	Next      time.Duration         // at a fixed rate, when the first attempt never sent was due
 }
 
 // Log is the record of one process's clients, whose times share a clock.
