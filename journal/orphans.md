@@ -51,7 +51,24 @@ Clearing a session when its transaction changes would let pgbench pass, and the 
 So under an ordinary role, a stranger's transaction that is older than the node fails `PAUSE` again, as it once did by a bug. It now does so with a clear error, and not after an upgrade.
 A statement that began after the node's start costs nothing, and `orphan-wait=0` says that there was no predecessor.
 
-## What is left
+## Late packets
 
 A model that read this found that an orphan *can* wait for its client: when the killed node's last packets are late, and the end of the connection is behind them. The backend is idle at the first look, and commits when they come.
-That is the open case `wrong-killed-nodes-late-packets-commit-in-a-pause`. Suspecting idle sessions would fail every pause beside a direct client's pool, so a fix needs a mark that tells a node's backends from others.
+
+The usual reason is a loss, after which the dead process's kernel resends them for up to minutes. Backends' sockets now have `SO_LINGER` at 0, so that a kill drops whatever is unacknowledged and resets the connection.
+`wrong-killed-nodes-kernel-resends-a-commit-in-a-pause` drops real packets, and shows that.
+
+What is left is a balancer or a network that itself holds the packets for longer than `orphan-wait`. A killed direct client's commit is stored then too. To wait for it, or to refuse, a new node must tell that backend from an idle direct client's.
+The server shows an ordinary role only a session's process ID, role, database, `application_name` and locks, and the mark must outlive the process that made it.
+
+| Mark | Why not |
+|---|---|
+| `application_name` | It is the client's, which can read it and set it |
+| An advisory lock in each backend | A client that looks for its own locks in `pg_locks` finds one that it never took, and its code can drop it. So it trades a remote wrong answer for a plain one, and still misses pinned clients. For the same reason it could not spare a stranger's older statement |
+| Locks on the node's own backend, which name the others | They end with the node |
+| A further backend that keeps such locks and outlives the node | It must never rest, since it would then read the end of its socket. So it cannot be told of a new backend before that is used |
+| A row or a role's setting with the process IDs | A commit for each login, in a database that the node only serves |
+| Idle timeouts that the node keeps renewing | They are the client's settings too, and a paused node would lose its transactions |
+| None: suspect every idle session that is older than the node | Every pause would fail beside a direct client's pool, or another node's |
+
+These were weighed on paper. So no proxy that leaves its clients' sessions as they are can be right here, or refuse only here. The row was never confirmed, so a switchover that loses it loses nothing that a client was told of.

@@ -36,6 +36,9 @@ func connect(ctx context.Context, of *atomic.Pointer[target], h host, directTLS 
 	if c.probe, err = newProbe(c.raw); err == nil {
 		err = c.setSilence(silence, General)
 	}
+	if tcp, ok := dialled.(*net.TCPConn); ok && err == nil {
+		err = tcp.SetLinger(0) // or a killed node's kernel would go on resending a commit; see journal/orphans.md
+	}
 	if err == nil && h.tls != nil {
 		err = c.within(ctx, c.encrypt)
 	}

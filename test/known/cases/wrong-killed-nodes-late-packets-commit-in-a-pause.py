@@ -1,4 +1,4 @@
-"""A node's last packets are late, as after their loss, and it is killed. Its backend is idle meanwhile, so the next node's PAUSE returns.
+"""A balancer holds a node's last packets back, and the node is killed. Its backend is idle meanwhile, so the next node's PAUSE returns.
 Then the packets arrive, and a row is stored. It was never confirmed, and a killed direct client's is stored too.
 
 Control: the packets are lost for good.
