@@ -26,9 +26,7 @@ def counted(node, metric, act):
 def case(site):
     pair = SynchronousPair(site, "--convoy-from=0")
     pair.primary.sql("CREATE DATABASE hard", "CREATE ROLE app LOGIN", "CREATE TABLE keys (k int PRIMARY KEY)")
-    pair.primary.sql(
-        "CREATE TABLE t (v text)", "GRANT ALL ON t TO app", "REVOKE EXECUTE ON FUNCTION pg_current_wal_insert_lsn FROM PUBLIC", database="hard"
-    )
+    pair.primary.sql("CREATE TABLE t (v text)", "GRANT ALL ON t TO app", "REVOKE EXECUTE ON FUNCTION pg_current_wal_insert_lsn FROM PUBLIC", database="hard")
     node, merged = pair.node, 'pgcarpool_inserts_total{outcome="merged"'
     clients = {kind: node.wire() for kind in ("passed", "ridden", "refused", "described", "reset")}
     counted(node, merged, lambda: pair.client.must(INSERT))
