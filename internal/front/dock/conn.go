@@ -26,8 +26,9 @@ type stream interface {
 // Conn is a TCP connection that can be docked. One goroutine owns it, and alone may call Read, Write and Stay.
 // Closing it or setting a deadline ends a stay.
 type Conn struct {
-	dock          *Dock // this and state are all that a Kick needs
+	dock          *Dock // the first three are all that a Kick needs
 	state         atomic.Int32
+	near          bool // its peer is on loopback, which has no queue to overflow
 	local, remote net.Addr
 	unix          *unixStream // nil for TCP
 
@@ -51,7 +52,11 @@ type Conn struct {
 
 // Wrap takes tcp over.
 func (d *Dock) Wrap(tcp *net.TCPConn) *Conn {
-	return &Conn{dock: d, local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), stream: tcp, io: socket.NewStream(tcp)}
+	c := &Conn{dock: d, local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), stream: tcp, io: socket.NewStream(tcp)}
+	if peer, ok := c.remote.(*net.TCPAddr); ok {
+		c.near = peer.IP.IsLoopback()
+	}
+	return c
 }
 
 // LocalAddr implements net.Conn.

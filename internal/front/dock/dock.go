@@ -16,9 +16,10 @@ import (
 
 // Dock watches the sockets of docked connections.
 type Dock struct {
-	poller *poller
-	crew   crew
-	done   chan struct{}
+	poller   *poller
+	crew     crew
+	spreader spreader
+	done     chan struct{}
 
 	mu     sync.Mutex
 	berths []*Conn // by descriptor; it never shrinks
@@ -38,6 +39,7 @@ func New() (*Dock, error) {
 		return nil, fmt.Errorf("make a poller for clients: %w", err)
 	}
 	d := &Dock{poller: p, done: make(chan struct{})}
+	d.spreader.crew, d.spreader.began = &d.crew, time.Now()
 	go d.watch()
 	return d, nil
 }

@@ -234,3 +234,35 @@ func TestPanicReachesTheOwner(t *testing.T) {
 		return true
 	})
 }
+
+func TestEveryKickOfABurstIsServed(t *testing.T) {
+	d := newDock(t)
+	var served, stays sync.WaitGroup
+	conns := make([]*Conn, 50)
+	for i := range conns {
+		c, _ := connect(t, d)
+		conns[i], c.near = c, false
+		served.Add(1)
+		stays.Go(func() {
+			_ = stay(c, func() bool {
+				served.Done()
+				return true
+			})
+		})
+	}
+	served.Wait()
+	for range 3 {
+		d.spreader.mu.Lock()
+		d.spreader.allowance.take(burst, time.Since(d.spreader.began))
+		d.spreader.mu.Unlock()
+		served.Add(len(conns))
+		for _, c := range conns {
+			c.Kick()
+		}
+		served.Wait()
+	}
+	for _, c := range conns {
+		c.Close()
+	}
+	stays.Wait()
+}

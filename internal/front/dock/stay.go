@@ -105,8 +105,12 @@ func (c *Conn) Evicted() bool { return c.evicted.Load() }
 // the stay ends is lost, so after Stay the owner must look for all that a kick could have meant.
 func (c *Conn) Kick() bool {
 	was := c.mark()
-	if was == resting {
+	switch {
+	case was != resting:
+	case c.near:
 		c.dock.crew.add(c)
+	default:
+		c.dock.spreader.add(c)
 	}
 	return was != undocked
 }
