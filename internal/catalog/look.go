@@ -34,6 +34,9 @@ func FileStaysUnknownSQL(number string) string {
 // CastsSQL changes with the database's own casts. No cache tells of those, so it needs a new snapshot.
 const CastsSQL = "(SELECT pg_catalog.bit_xor(pg_catalog.hashoidextended(oid, '0')) FROM pg_catalog.pg_cast WHERE oid OPERATOR(pg_catalog.>=) '16384'::pg_catalog.oid)"
 
+// NoCastsSQL is true if CastsSQL is NULL, and costs less.
+const NoCastsSQL = "NOT EXISTS (SELECT FROM pg_catalog.pg_cast WHERE oid OPERATOR(pg_catalog.>=) '16384'::pg_catalog.oid)"
+
 // TypesSQL changes with what the names in an array stand for as types.
 func TypesSQL(names string) string {
 	return "ARRAY(SELECT pg_catalog.to_regtype(pg_catalog.unnest(" + names + "::pg_catalog.text[]))::pg_catalog.oid)"

@@ -73,6 +73,7 @@ type transaction struct {
 	LentNames  []string       // custom ones that the backend may have and its client lacks; see the session's preamble.go
 	Borrowed   *plain.Verdict // what is yet to be vetted; see the session's projections.go
 	Lent       lentWork
+	Opening    Opening
 	Rechain    string // what opens a chained block again, after a failure
 
 	Statements statements.Work

@@ -12,13 +12,14 @@ import (
 
 // A client's statement may be tried beside a guard: messages of the node's own that fail if its replies must not count. Those replies
 // stay unread until the guard has passed. Otherwise the statement is rolled back, and the same messages are sent again without the guard.
-// So the session sees only one run. In a block the trial has a savepoint, and outside one it must be its transaction's first statement.
+// So the session sees only one run. A transaction's first statement is undone with that transaction, and any later one needs a savepoint.
 
 // Trial describes such a run. Its messages are the next that are queued, and its guard is those of them with Op.Guards.
 type Trial struct {
-	InBlock    bool // lease.Save has just been queued, and the guard ends in lease.Release
-	Doubted    bool // the statement's own error need not count either
-	Repeatable bool // it stores nothing, so that it may also be sent again after it has succeeded
+	Saved      bool   // lease.Save has just been queued, and the guard ends in lease.Release
+	Reopen     func() // queues what opens the client's block again, if this is its first statement
+	Doubted    bool   // the statement's own error need not count either
+	Repeatable bool   // it stores nothing, so that it may also be sent again after it has succeeded
 	Judge      Judge
 }
 
@@ -129,12 +130,12 @@ func (l *Line) tryAgain(e *wire.Error, index, end int) error {
 	t, ops := l.trial, l.Ops.Pending()
 	own := e != nil && !ops[index].Guards
 	stands := e != nil && (comesOfWaiting(e) || own && !t.Doubted)
-	if e != nil && e.Fatal() || stands && !t.InBlock {
+	if e != nil && e.Fatal() || stands && !t.Saved {
 		return nil
 	}
 	held := slices.Clone(l.Conn.R.Buffered()[:end])
 	firstSync := slices.IndexFunc(ops, func(o Op) bool { return o.Kind == wire.MsgSync })
-	saved, err := l.skipReplies(ops)
+	failed, err := l.skipReplies(ops)
 	if err != nil {
 		return err
 	}
@@ -146,7 +147,7 @@ func (l *Line) tryAgain(e *wire.Error, index, end int) error {
 			o.Undone, o.Takes = nil, nil
 		}
 	}
-	stands, err = l.review(saved, stands, own)
+	stands, err = l.review(failed, stands, own)
 	switch {
 	case l.Broken != nil:
 		return ErrLost
@@ -206,26 +207,38 @@ func (l *Line) skipUntil(last byte) ([]byte, error) {
 	}
 }
 
-// review rolls the trial back, and asks its Judge unless the error is known to stand. saved says that its savepoint is still there.
+// review rolls the trial back, and asks its Judge unless the error is known to stand. failed says that the server is in a failed block.
 // The backend is then as it was ahead of that, or else lost.
-func (l *Line) review(saved, stands, own bool) (_ bool, err error) {
+func (l *Line) review(failed, stands, own bool) (_ bool, err error) {
 	waiting, t := l.Ops, &l.trial
 	l.Ops = pipeline.Queue[Op]{}
 	defer func() { l.Ops = waiting }()
-	run := func(statements ...string) {
+	insist := func(queue func()) {
 		_, err := l.Ask(Query{Verbatim: true, Insist: true, Queue: func() {
 			l.Close(wire.KindPortal, OwnName, Asked()) // which a failure may have left
-			for _, sql := range statements {
-				l.RunAs(sql+" "+lease.GuardSavepoint, Asked())
-			}
+			queue()
 		}})
 		if err != nil {
 			_ = l.Lose(err)
 		}
 	}
-	if saved {
+	run := func(statements ...string) {
+		insist(func() {
+			for _, sql := range statements {
+				l.Run(sql + " " + lease.GuardSavepoint)
+			}
+		})
+	}
+	switch {
+	case t.Reopen != nil: // the savepoint keeps a failure of the review from the client's block
+		insist(func() {
+			l.Run("ROLLBACK")
+			t.Reopen()
+			l.Run(lease.Save.SQL)
+		})
+	case failed:
 		run("ROLLBACK TO")
-	} else if t.InBlock {
+	case t.Saved:
 		run("SAVEPOINT")
 	}
 	if !stands {
@@ -237,7 +250,7 @@ func (l *Line) review(saved, stands, own bool) (_ bool, err error) {
 			l.Drop(parse.Name)
 		}
 	})
-	if t.InBlock {
+	if t.Saved || t.Reopen != nil {
 		run("ROLLBACK TO", "RELEASE")
 	} else {
 		run()

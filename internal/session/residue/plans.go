@@ -53,14 +53,19 @@ func (b *Backend) DropPlans(u *Use, borrows func() bool) bool {
 func (b *Backend) ForgetPlans() {
 	b.plans = plans{}
 	for _, k := range b.copies {
-		if k.Starred {
+		if k.Blank = true; k.Starred {
 			k.Serial = 0
 		}
 	}
 }
 
 // DoubtPlans follows a dropping that has failed. Whoever meets the plans must drop them.
-func (b *Backend) DoubtPlans() { b.plans = plans{since: -planLife, makers: several} }
+func (b *Backend) DoubtPlans() {
+	b.plans = plans{since: -planLife, makers: several}
+	for _, k := range b.copies {
+		k.Blank = false
+	}
+}
 
 // ExpirePlans has the next lease drop the plans, whoever its client is.
 func (b *Backend) ExpirePlans() {

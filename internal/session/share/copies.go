@@ -45,7 +45,7 @@ func (s *Sharer) Find(st *prepared.Statement) *residue.Copy {
 	case !s.borrows(k, st):
 		return nil
 	}
-	s.step.copy, k.Used = k, plain.Now()
+	s.step.copy, k.Used, k.Blank = k, plain.Now(), false
 	return k
 }
 
@@ -59,6 +59,10 @@ func (s *Sharer) borrows(k *residue.Copy, st *prepared.Statement) bool {
 	if k.At > s.Check.RolesAt && s.isBare(st) {
 		s.Counters.Bare.Inc()
 		k.Serial, st.Kept = nobodys, 0
+		return true
+	}
+	if k.Blank {
+		s.renew(k, st, false)
 		return true
 	}
 	if !s.mayArm(BehindBind, k.At) || k.Exposed && k.At < s.Check.RelationsSince() {
@@ -81,7 +85,14 @@ func (s *Sharer) mayOffer(st *prepared.Statement) bool {
 
 // Place returns a copy that the caller must parse for the statement. The backend keeps most at a time.
 func (s *Sharer) Place(st *prepared.Statement, most int, starred bool) *residue.Copy {
-	k, now := s.Residue.PlaceCopy(string(s.keyOf(st)), most, relay.OwnName), plain.Now()
+	k := s.Residue.PlaceCopy(string(s.keyOf(st)), most, relay.OwnName)
+	s.renew(k, st, starred)
+	return k
+}
+
+// renew makes a copy the statement's own, as one that is about to find its names.
+func (s *Sharer) renew(k *residue.Copy, st *prepared.Statement, starred bool) {
+	now := plain.Now()
 	st.Kept = s.Serials.Add(1)
 	*k = residue.Copy{Name: k.Name, Serial: st.Kept, Starred: starred, Profile: s.step.profile, At: now, Used: now}
 	if s.step.copy = k; (!starred || s.step.held.Code) && s.mayOffer(st) { // a guard for code covers row types
@@ -89,7 +100,6 @@ func (s *Sharer) Place(st *prepared.Statement, most int, starred bool) *residue.
 			s.learnTypes()
 		}
 	}
-	return k
 }
 
 // Discard takes back such a copy.

@@ -55,11 +55,11 @@ func (s *Sharer) BeforeBind() (undone func()) {
 	if p.made != 0 {
 		s.Counters.Guarded.Inc()
 	}
-	inBlock := s.inBlock()
-	if inBlock {
+	saved := s.needsSavepoint()
+	if saved {
 		s.run(lease.Save, relay.Hidden())
 	}
-	s.Line.Try(relay.Trial{InBlock: inBlock, Doubted: p.made != 0, Repeatable: !p.verdict.Kinds.Has(lasting), Judge: judge{s}})
+	s.Line.Try(relay.Trial{Saved: saved, Reopen: p.reopen, Doubted: p.made != 0, Repeatable: !p.verdict.Kinds.Has(lasting), Judge: judge{s}})
 	return undone
 }
 
@@ -86,7 +86,7 @@ func (s *Sharer) queueGuard() {
 		look.Demand = s.Check.Demand(p.held, p.made)
 	}
 	s.queueLook(look, relay.Op{Hidden: true, Guards: true, Undone: s.doubt})
-	if s.inBlock() {
+	if s.needsSavepoint() {
 		s.run(lease.Release, relay.Op{Hidden: true, Guards: true})
 	}
 }
