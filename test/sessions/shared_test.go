@@ -31,31 +31,39 @@ func TestGuardedStatementEndsAsDirectly(t *testing.T) {
 		secret   = "SELECT abs(n) FROM closed.secret WHERE n <= $1"
 		drawn    = "Q SELECT currval('noted_id_seq') = (SELECT last_value FROM noted_id_seq), (SELECT last_value - max(id) FROM noted_id_seq, noted GROUP BY 1 + last_value, last_value)"
 		inBlock  = "Q BEGIN | B s 1 | E | S | Q COMMIT"
+		stored   = "Q SELECT count(*), bool_and(id = lastval()) FROM noted WHERE xmin = pg_current_xact_id()::xid"
 		asApp    = "Q BEGIN | Q SELECT set_config('role', 'app', true) | B s 1 | E | S | Q COMMIT"
 		locks    = "Q SELECT count(*) FROM pg_locks WHERE relation = 'keyless'::regclass AND database = (SELECT oid FROM pg_database WHERE datname = current_database())"
 	)
 	plays := map[string]struct{ sql, usual, change, messages, beside string }{
-		"rows ahead of an error":    {sql: reads, messages: "B s 13 | Dp | E | S | B s 1 | E | S"},
-		"a failed write runs once":  {sql: writes, messages: "B s 13 | E | S | " + drawn},
-		"an error frees all locks":  {sql: reads, messages: "Q BEGIN | Q TABLE keyless | B s 13 | E | S", beside: locks},
-		"so does a bad value":       {sql: secret, messages: "Q BEGIN | Q TABLE keyless | B s x | E | S", beside: locks},
-		"a timeout in a block":      {sql: reads, messages: "Q BEGIN | Q TABLE keyless | Q SET LOCAL statement_timeout = 500 | B s 100000 | E | S", beside: locks},
-		"the client's savepoint":    {sql: reads, messages: "Q BEGIN | Q SELECT 2 | Q SAVEPOINT a | B s 13 | E | S | Q ROLLBACK TO a | B s 1 | E | S | Q COMMIT"},
-		"a change":                  {sql: reads, change: overload, messages: "B s@p 1 | Dp p | E p | Cp p | S"},
-		"a change under a write":    {sql: writes, change: overload, messages: "B s 1 | E | S | Q SELECT count(*) FROM noted WHERE id > lastval() - 3"},
-		"a change in a block":       {sql: reads, change: overload, messages: "Q BEGIN | Q INSERT INTO keyless SELECT 1 | B s 1 | E | S | Q COMMIT | Q TABLE keyless"},
-		"and in a pipelined one":    {sql: reads, change: overload, messages: "P - SELECT 2 | B | E | P - BEGIN | B | E | B s 1 | E | S | Q COMMIT"},
-		"a change and an error":     {sql: reads, change: overload, messages: "Q BEGIN | Q TABLE keyless | B s 13 | E | S", beside: locks},
-		"a change and wide rows":    {sql: wide, change: overload, messages: "B s 500000 | E | S"},
-		"wide rows in a block":      {sql: wide, messages: "Q BEGIN | B s 500000 | E | S | B s 1 | E | S | Q COMMIT"},
-		"a row limit":               {sql: reads, change: overload, messages: "Q BEGIN | B s@p 3 | E p 1 | S | E p | S | Q COMMIT"},
-		"a write has no savepoint":  {sql: writes, messages: "Q BEGIN | B s 1 | E | S | Q SELECT xmin = pg_current_xact_id()::xid FROM noted ORDER BY id DESC LIMIT 1"},
-		"a snapshot that is kept":   {sql: reads, change: overload, messages: "Q SET default_transaction_isolation = serializable | " + inBlock},
-		"modes behind a query":      {sql: reads, messages: "P - SELECT 2 | B | E | P - COMMIT | B | E | P - BEGIN | B | E | S | Q SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT reads(1)"},
-		"a query ends a failure":    {sql: reads, change: overload, messages: "Q BEGIN | P - SELECT 1 / 0 | B | E | S | Q ROLLBACK; SELECT reads(1)"},
-		"a role that was undone":    {sql: "SELECT peek() + $1", usual: asApp, messages: "Q BEGIN | P - SELECT set_config('role', 'other', true) | B | E | S | Q SAVEPOINT a | Q SET LOCAL ROLE app | Q ROLLBACK TO a | B s 1 | E | S"},
-		"a role that was not taken": {sql: "SELECT peek() + $1", usual: asApp, messages: "Q BEGIN | P - SELECT set_config('role', 'other', true) | B | E | S | Q SELECT set_config('role', 'app', true) WHERE false | B s 1 | E | S"},
-		"a role that may not look":  {sql: reads, usual: inBlock, change: "REVOKE SELECT ON pg_cast FROM PUBLIC", messages: inBlock},
+		"rows ahead of an error":       {sql: reads, messages: "B s 13 | Dp | E | S | B s 1 | E | S"},
+		"a failed write runs once":     {sql: writes, messages: "B s 13 | E | S | " + drawn},
+		"an error frees all locks":     {sql: reads, messages: "Q BEGIN | Q TABLE keyless | B s 13 | E | S", beside: locks},
+		"so does a bad value":          {sql: secret, messages: "Q BEGIN | Q TABLE keyless | B s x | E | S", beside: locks},
+		"a timeout in a block":         {sql: reads, messages: "Q BEGIN | Q TABLE keyless | Q SET LOCAL statement_timeout = 500 | B s 100000 | E | S", beside: locks},
+		"the client's savepoint":       {sql: reads, messages: "Q BEGIN | Q SELECT 2 | Q SAVEPOINT a | B s 13 | E | S | Q ROLLBACK TO a | B s 1 | E | S | Q COMMIT"},
+		"a change":                     {sql: reads, change: overload, messages: "B s@p 1 | Dp p | E p | Cp p | S"},
+		"a change under a write":       {sql: writes, change: overload, messages: "B s 1 | E | S | Q SELECT count(*) FROM noted WHERE id > lastval() - 3"},
+		"a change in a block":          {sql: reads, change: overload, messages: "Q BEGIN | Q INSERT INTO keyless SELECT 1 | B s 1 | E | S | Q COMMIT | Q TABLE keyless"},
+		"and in a pipelined one":       {sql: reads, change: overload, messages: "P - SELECT 2 | B | E | P - BEGIN | B | E | B s 1 | E | S | Q COMMIT"},
+		"a change and an error":        {sql: reads, change: overload, messages: "Q BEGIN | Q TABLE keyless | B s 13 | E | S", beside: locks},
+		"a change and wide rows":       {sql: wide, change: overload, messages: "B s 500000 | E | S"},
+		"wide rows in a block":         {sql: wide, messages: "Q BEGIN | B s 500000 | E | S | B s 1 | E | S | Q COMMIT"},
+		"a row limit":                  {sql: reads, change: overload, messages: "Q BEGIN | B s@p 3 | E p 1 | S | E p | S | Q COMMIT"},
+		"a change under a first write": {sql: writes, usual: inBlock, change: overload, messages: "Q BEGIN | B s 1 | E | S | " + stored + " | Q COMMIT"},
+		"and behind a pipelined BEGIN": {sql: writes, usual: inBlock, change: overload, messages: "P - BEGIN | B | E | B s 1 | E | S | " + stored + " | Q COMMIT"},
+		"and behind savepoints":        {sql: writes, change: overload, messages: "Q BEGIN | Q SAVEPOINT a | Q SAVEPOINT b | B s 1 | E | S | Q ROLLBACK TO a | Q COMMIT | Q SELECT count(*) FROM noted"},
+		"a block keeps its modes":      {sql: writes, change: overload, messages: "P - BEGIN READ ONLY | B | E | S | B s@p 1 | E p | S | E | S | Q ROLLBACK"},
+		"a first write that fails":     {sql: writes, usual: inBlock, messages: "Q BEGIN | Q SAVEPOINT a | B s 13 | E | S | Q SELECT 1 | Q ROLLBACK TO a | " + drawn + " | Q COMMIT"},
+		"a second write is not undone": {sql: writes, change: overload, messages: "Q BEGIN | Q INSERT INTO keyless SELECT 1 | B s 1 | E | S | " + stored + " | Q COMMIT | Q TABLE keyless"},
+		"nor a pipelined one":          {sql: writes, change: overload, messages: "P - BEGIN | B | E | P - INSERT INTO keyless SELECT 1 | B | E | B s 1 | E | S | Q COMMIT | Q TABLE keyless"},
+		"a write has no savepoint":     {sql: writes, messages: "Q BEGIN | B s 1 | E | S | Q SELECT xmin = pg_current_xact_id()::xid FROM noted ORDER BY id DESC LIMIT 1"},
+		"a snapshot that is kept":      {sql: reads, change: overload, messages: "Q SET default_transaction_isolation = serializable | " + inBlock},
+		"modes behind a query":         {sql: reads, messages: "P - SELECT 2 | B | E | P - COMMIT | B | E | P - BEGIN | B | E | S | Q SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT reads(1)"},
+		"a query ends a failure":       {sql: reads, change: overload, messages: "Q BEGIN | P - SELECT 1 / 0 | B | E | S | Q ROLLBACK; SELECT reads(1)"},
+		"a role that was undone":       {sql: "SELECT peek() + $1", usual: asApp, messages: "Q BEGIN | P - SELECT set_config('role', 'other', true) | B | E | S | Q SAVEPOINT a | Q SET LOCAL ROLE app | Q ROLLBACK TO a | B s 1 | E | S"},
+		"a role that was not taken":    {sql: "SELECT peek() + $1", usual: asApp, messages: "Q BEGIN | P - SELECT set_config('role', 'other', true) | B | E | S | Q SELECT set_config('role', 'app', true) WHERE false | B s 1 | E | S"},
+		"a role that may not look":     {sql: reads, usual: inBlock, change: "REVOKE SELECT ON pg_cast FROM PUBLIC", messages: inBlock},
 	}
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		pg := script{undisturbed: true}.server(t, install)

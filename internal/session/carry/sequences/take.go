@@ -64,12 +64,11 @@ func (c *Carrier) TakeCheck(row []string, counts map[uint32]string, changed func
 	if counts == nil {
 		counts = map[uint32]string{}
 	}
-	lastval, rest := row[lease.DrawsColumn], row[lease.DrawsColumn+1:]
+	lastval, draws := lease.Draws(row)
 	texts, sources := []string{"0 " + lastval}, 0
 	for i, oid := range c.Reach.Sequences {
-		columns := rest[i*lease.SequenceColumns:]
-		if counts[oid] = columns[lease.CountColumn]; columns[lease.ReadableColumn] != "" {
-			currval := columns[lease.CurrvalColumn]
+		if counts[oid] = draws[i].Count; draws[i].Drawn {
+			currval := draws[i].Currval
 			texts = append(texts, strconv.FormatUint(uint64(oid), 10)+" "+currval)
 			if currval == lastval || currval == "" {
 				sources++
