@@ -36,7 +36,7 @@
 | `TestLargeRowsMergeAgainAfterOneHasRunAlone`, in 1 of 4 subtests of a first repair, with all processes stopped for up to 1.5 s | Two rows ran alone, where one should | Inferred: after a late cancel the held row's key counts as blocked for a second. By reading, the test could also take a ticket for its waiting row, and end the lock too soon | The form is studied first, and the rows after a cancel have another key. It then passed 100 such subtests |
 | `TestMixedTablesShareACommit`, with backends stopped for up to 150 ms | Its five rows shared a commit only in the 13th round of a trial | A flush that takes 25 ms gives its table a queue of its own | The rows go first to a node that has studied their forms and timed no flush. The demand is unchanged |
 | `TestSkippedRowsAreNotRunTwice`, not seen to fail | Its rows drew up to 6,330 IDs, of 6,500 allowed | The node tries a hundred rows after each rest, so a slower run draws more | The test checked speed. It allows 150 more for each three seconds |
-| `TestBorrowedPlanLendsNoRights`, once, with backends stopped for up to 1.3 s | It waited for a study that never came | Its second attempt could not work: the node remembered the slow table, and had spent its allowance | Each attempt has a new node. With three attempts forced, all 18 subtests pass |
+| `TestBorrowedPlanLendsNoRights`, once, with backends stopped for up to 1.3 s | It waited for a study that never came | Its second attempt could not work: the node remembered the slow table, and had spent its allowance | Each attempt has a new node. With three attempts forced, all 18 subtests pass. No right was involved: the failure came ahead of the comparison, and 24 further ways to lack a right, each under a borrowed plan, gave the direct answer |
 | `TestBlockedRowsWaitAlone`, `TestOrphanIsIsolatedWhenItsGuardFails`, `TestWaiterGetsWhatItWouldDirectly` and `TestTransactionTimeoutEndsAWaitingRow`, once each, in the same run | A batch mate got 53000; rows never parked or never waited alone; 25P04 was no `FATAL` | Inferred: a study outlasted its second, so the rows went to their sessions | The first three wait for the study. The last is played again if the node reports a stall |
 | `TestLastValuesOfASequenceAreNotWasted`, once, in the same run | 8,904 rows for 9,000 values | Inferred: a flush timed out. Only the last 8,192 values are kept from flushes | The last 8,000 must never be wasted. For the rest it is played again if the node reports a stall |
 

@@ -1,6 +1,7 @@
 package merging
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -14,22 +15,30 @@ func TestBorrowedPlanLendsNoRights(t *testing.T) {
 		CREATE TABLE slow (k int); `
 	type rights struct {
 		grants string
-		lent   bool // the borrower's good row merges without a study
+		lent   bool   // the borrower's good row merges without a study
+		sql    string // in place of the plain insert
 	}
+	const keyed = "CREATE UNIQUE INDEX ON t (v); GRANT ALL ON t_id_seq TO other; "
 	eachNamed(t, map[string]rights{
-		"equal rights":              {"GRANT ALL ON t, t_id_seq TO other", true},
-		"no right on the table":     {"GRANT ALL ON t_id_seq TO other", false},
-		"no right on the sequence":  {"GRANT ALL ON t TO other", false},
-		"no right to read":          {"GRANT INSERT ON t TO other; GRANT ALL ON t_id_seq TO other", false},
-		"an unreadable sequence":    {"GRANT ALL ON t TO other; GRANT UPDATE ON t_id_seq TO other", false},
-		"no right on a DEFAULT":     {"GRANT SELECT, INSERT (v, at) ON t TO other; GRANT ALL ON t_id_seq TO other", false},
-		"no right on the time":      {"GRANT SELECT, INSERT (v, w) ON t TO other; GRANT ALL ON t_id_seq TO other", false},
-		"a table in its own schema": {"GRANT ALL ON t, t_id_seq TO other; CREATE SCHEMA AUTHORIZATION other CREATE TABLE t (id bigserial, w text, v numeric)", false},
-		"a policy": {`GRANT ALL ON t, t_id_seq TO other; ALTER TABLE t OWNER TO writer;
-			ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (v < 0)`, false},
+		"equal rights":              {grants: "GRANT ALL ON t, t_id_seq TO other", lent: true},
+		"no right on the table":     {grants: "GRANT ALL ON t_id_seq TO other"},
+		"no right on the sequence":  {grants: "GRANT ALL ON t TO other"},
+		"no right to read":          {grants: "GRANT INSERT ON t TO other; GRANT ALL ON t_id_seq TO other"},
+		"an unreadable sequence":    {grants: "GRANT ALL ON t TO other; GRANT UPDATE ON t_id_seq TO other"},
+		"no right on a DEFAULT":     {grants: "GRANT SELECT, INSERT (v, at) ON t TO other; GRANT ALL ON t_id_seq TO other"},
+		"no right on the time":      {grants: "GRANT SELECT, INSERT (v, w) ON t TO other; GRANT ALL ON t_id_seq TO other"},
+		"a table in its own schema": {grants: "GRANT ALL ON t, t_id_seq TO other; CREATE SCHEMA AUTHORIZATION other CREATE TABLE t (id bigserial, w text, v numeric)"},
+		"a policy": {grants: `GRANT ALL ON t, t_id_seq TO other; ALTER TABLE t OWNER TO writer;
+			ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (v < 0)`},
+		"no right to update":        {grants: keyed + "GRANT SELECT, INSERT ON t TO other", sql: "INSERT INTO t (v) VALUES (1) ON CONFLICT (v) DO UPDATE SET w = 0"},
+		"no right to set a DEFAULT": {grants: keyed + "GRANT SELECT, UPDATE (at) ON t TO other", sql: "UPDATE t SET at = now(), w = DEFAULT WHERE v = 1"},
+		"no right on a cast's schema": {
+			grants: "GRANT ALL ON t, t_id_seq TO other; CREATE SCHEMA hidden; GRANT USAGE ON SCHEMA hidden TO writer; CREATE DOMAIN hidden.number AS int",
+			sql:    "INSERT INTO t (v) VALUES (1::hidden.number)",
+		},
 	}, func(t *testing.T, c rights) {
 		eachStage(t, []string{table + c.grants}, func(t *testing.T, s *stage) {
-			const sql = "INSERT INTO t (v, w) VALUES (1, DEFAULT) RETURNING id, v"
+			sql := cmp.Or(c.sql, "INSERT INTO t (v, w) VALUES (1, DEFAULT) RETURNING id, v")
 			harness.Eventually(t, "a row that is not studied for its own role", func() bool {
 				reads := s.watchCatalogReads() // a new node, whose allowance is whole and which remembers no table
 				s.compare([]insert{ask("writer", sql)}, false)
