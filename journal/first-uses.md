@@ -27,7 +27,7 @@ A hash of each row's OID and `xmin` shows any change of a row that is there befo
 | A composite type | It is a relation |
 | A domain's check | A backend forgets all domains' checks when any constraint changes (`TypeCacheConstrCallback`), and then scans again for those of the five built-in domains |
 | A domain with no check of its own | It is found only by its name. That refutes, unless just one domain was read and it has a check |
-| An enum | It runs code only by a cast or an operator, whose reads still refute |
+| An enum | It runs code only by an operator, which shows as a function does, or by a cast, whose reads still refute |
 | A schema | What was in it has been made or moved |
 
 The lists alone would not do: a commit is visible just before other backends hear of it, and no lock covers a function.
@@ -36,6 +36,12 @@ A function that is made and dropped by two commits that both stall there [shows 
 The built-in domains are not the node's alone. A transaction that reads them all behind the change would hide it. But it has then read six domains, so only five are explained.
 
 With the comparison switched off, the test's changed body, overload and swapped schema each leaked a setting. So did its hidden check without the bound of five, and its namesake without the rule on names.
+
+## A backend's first transaction
+
+That was always refuted: the backend had no earlier stamp, and any comparison reads an operator. The sweep, the scrub and the second mark cost the server about 7 ms, and the client up to ten round trips. [Roles that take turns](many-roles.md) paid that at each.
+Now the first mark takes a stamp, and operators are stamped and witnessed as functions are. The proofs are verified behind that stamp, so the mark comes ahead of the look-up.
+One stamp for all of a node's backends would have spared a scan, but a catalog can return to an earlier stamp, and a new backend has no witness of that. A cast that is read still refutes.
 
 ## Numbers
 

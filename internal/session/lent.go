@@ -9,6 +9,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/check"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
+	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/link"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/reach"
@@ -32,7 +33,7 @@ func (s *session) profileLogin(values settings.Set) (backend.Login, settings.Set
 
 // loanFor says whether a request can begin on a lent backend, as far as the definitions are known.
 func (s *session) loanFor(n need, pins bool) pool.Loan {
-	if s.env.Loan == nil || s.env.ResetsName || pins || n.first == nil || n.overtaken || !s.env.Lent && !s.advice.Scarce() && !n.refused {
+	if s.env.Loan == nil || s.env.ResetsName || !s.env.Watched.Counts || pins || n.first == nil || n.overtaken || !s.env.Lent && !s.advice.Scarce() && !n.refused {
 		return pool.NoLoan
 	}
 	text, v := s.summaryOf(n.first), s.resolve(n.first, n.params)
@@ -126,11 +127,15 @@ func (s *session) vetLent(ask func(sql string) ([][]string, error)) (*wire.Error
 		return s.env.Loan.Shows(v) || s.env.Loan.Resets(&v.State) && reach.RestsOnDefinitions(v)
 	}
 	if err != nil || l.Work.Reach.IsFull() || slices.ContainsFunc(verdicts, unspelt) {
+		if err == nil && l.InBlock() {
+			s.advice.NoteUnfit()
+		}
 		return sqlerr.Lent(), nil
-	} else if !changed {
-		return nil, nil
 	}
-	if rows, err = ask(s.env.Loan.LostSQL()); len(rows) > 0 { // it has run a third version
+	if rows, err = ask(lease.ChangedMeanwhileSQL(changed)); len(rows) == 0 && err == nil && changed {
+		rows, err = ask(s.env.Loan.LostSQL())
+	}
+	if len(rows) > 0 { // it may have run a third version
 		return sqlerr.Lent(), nil
 	}
 	return nil, err
@@ -169,7 +174,6 @@ func (s *session) vetLentInBlock() error {
 	} else if refusal == nil {
 		return err
 	}
-	s.advice.NoteUnfit()
 	l.Fail(refusal)
 	l.Sync(relay.Hidden())
 	return l.Exchange()

@@ -84,14 +84,51 @@ func TestFirstUsesOfSchemasFunctionsAndTypesRefuteNoCheck(t *testing.T) {
 	})
 }
 
+// A backend's first transaction reads functions, types and operators. Only a change meanwhile costs it a sweep.
+func TestNewBackendPassesItsFirstCheck(t *testing.T) {
+	t.Parallel()
+	const (
+		leaks = "RETURNS int LANGUAGE plpgsql AS $$BEGIN PERFORM set_config('work_mem', '4321', false); RETURN 1; END$$"
+		roles = 8
+	)
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := script{undisturbed: true}.server(t, install)
+		s := bareStage(t, pg)
+		s.behind.Exec(t, "CREATE TABLE notes (id bigserial PRIMARY KEY, body text); CREATE TABLE gate (); GRANT ALL ON notes, notes_id_seq, gate TO PUBLIC",
+			"CREATE FUNCTION f(numeric) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'")
+		dial := func(n int) *harness.Client {
+			role := fmt.Sprint(s.behind.Database, "_", n)
+			pg.Admin().Exec(t, "CREATE ROLE "+role+" LOGIN PASSWORD 'secret'")
+			return s.proxied.As(role, "secret").Dial(t)
+		}
+		for n := range roles {
+			c := dial(n)
+			c.MustQuery(t, "BEGIN; INSERT INTO notes (body) VALUES ('a'); SELECT body FROM notes WHERE id = 1; COMMIT")
+			expectValues(t, c, "SELECT lastval()", fmt.Sprint(n+1))
+		}
+		if refuted := s.probes(t, "tripped"); refuted > roles/2 { // on a slow machine the server may zero its counts in the middle of some
+			t.Errorf("%d of %d first checks were refuted", refuted, roles)
+		}
+
+		c := dial(roles)
+		c.MustQuery(t, "BEGIN; SELECT f('1')")
+		s.behind.Exec(t, "CREATE FUNCTION f(text) "+leaks)
+		c.MustQuery(t, "LOCK gate; SELECT f('1')")
+		s.behind.Exec(t, "DROP FUNCTION f(text)")
+		c.MustQuery(t, "COMMIT")
+		expectValues(t, s.proxied.As(s.behind.Database+fmt.Sprint("_", roles), "secret").Dial(t), "SHOW work_mem", "4MB")
+		expectValues(t, c, "SHOW work_mem", "4321kB")
+	})
+}
+
 // Each change is undone before the transaction ends, and makes the backend read only what a first use would.
 func TestPassingChangeIsNotTakenForAFirstUse(t *testing.T) {
 	t.Parallel()
 	const (
 		leaks = "RETURNS int LANGUAGE plpgsql AS $$BEGIN PERFORM set_config('work_mem', '4321', false); RETURN 1; END$$"
 		plain = "RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'"
-		setUp = "CREATE SCHEMA good; CREATE SCHEMA bad; CREATE FUNCTION good.f(int8) " + plain + "; CREATE FUNCTION bad.f(int8) " + leaks +
-			"; CREATE DOMAIN good AS int; CREATE DOMAIN bad AS int CHECK (bad.f(1) = 1); CREATE TABLE goods (g good)"
+		setUp = "CREATE SCHEMA good; CREATE SCHEMA bad; CREATE FUNCTION good.f(int8) " + plain + "; CREATE FUNCTION bad.f(int8) " + leaks + "; CREATE FUNCTION bad.g(text) " + leaks +
+			"; CREATE DOMAIN good AS int; CREATE DOMAIN bad AS int CHECK (bad.f(1) = 1); CREATE TABLE goods (g good); CREATE OPERATOR @# (RIGHTARG = int4, FUNCTION = int4abs)"
 		addCheck, dropCheck = "ALTER DOMAIN good ADD CONSTRAINT c CHECK (bad.f(1) = 1) NOT VALID", "ALTER DOMAIN good DROP CONSTRAINT c"
 		// This has the backend read the checks of all built-in domains again.
 		hide = "SELECT NULL::information_schema.cardinal_number, NULL::information_schema.character_data, " +
@@ -103,6 +140,7 @@ func TestPassingChangeIsNotTakenForAFirstUse(t *testing.T) {
 		for name, c := range map[string]struct{ sql, do, undo string }{
 			"body":         {"SELECT good.f(1)", "CREATE OR REPLACE FUNCTION good.f(int8) " + leaks, "CREATE OR REPLACE FUNCTION good.f(int8) " + plain},
 			"overload":     {"SELECT good.f(1)", "CREATE FUNCTION good.f(int) " + leaks, "DROP FUNCTION good.f(int)"},
+			"operator":     {"SELECT @# '1'", "CREATE OPERATOR @# (RIGHTARG = text, FUNCTION = bad.g)", "DROP OPERATOR @# (NONE, text)"},
 			"schema":       {"SELECT good.f(1)", fmt.Sprintf(swap, "SCHEMA"), fmt.Sprintf(swap, "SCHEMA")},
 			"domain":       {"SELECT '1'::good", fmt.Sprintf(swap, "DOMAIN"), fmt.Sprintf(swap, "DOMAIN")},
 			"check":        {"INSERT INTO goods VALUES (1)", addCheck, dropCheck},
@@ -138,12 +176,12 @@ func TestStampDoubtsADropThatIsNotOver(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		s := bareStage(t, script{undisturbed: true}.server(t, install))
-		s.behind.Exec(t, "CREATE FUNCTION f() RETURNS int RETURN 1; CREATE DOMAIN d AS int CONSTRAINT c CHECK (true)")
+		s.behind.Exec(t, "CREATE FUNCTION f() RETURNS int RETURN 1; CREATE DOMAIN d AS int CONSTRAINT c CHECK (true); CREATE OPERATOR @# (RIGHTARG = int, FUNCTION = int4abs)")
 		backend, dropper := s.behind.Dial(t), s.behind.Dial(t)
-		backend.MustQuery(t, "PREPARE stamp AS SELECT (same IS TRUE)::text FROM ("+lease.Stamp.SQL+") s (a, b, c, d, same)")
-		const stamp = "EXECUTE stamp(true, true, 1)"
+		backend.MustQuery(t, "PREPARE stamp AS SELECT (same IS TRUE)::text FROM ("+lease.Stamp.SQL+") s (a, b, c, d, e, same)")
+		const stamp = "EXECUTE stamp(true, true, true, 1)"
 		backend.MustQuery(t, stamp)
-		for _, drop := range []string{"DROP FUNCTION f", "ALTER DOMAIN d DROP CONSTRAINT c"} {
+		for _, drop := range []string{"DROP FUNCTION f", "DROP OPERATOR @# (NONE, int)", "ALTER DOMAIN d DROP CONSTRAINT c"} {
 			expectValues(t, backend, stamp, "true")
 			dropper.MustQuery(t, "BEGIN;"+drop)
 			expectValues(t, backend, stamp, "false")

@@ -196,3 +196,64 @@ func TestBadStartupParameterIsRefusedWhileBackendsAreLent(t *testing.T) {
 		}
 	}
 }
+
+// Code comes while a statement waits, resets the zone and puts it back, and is gone before the statement ends.
+func TestCodeThatComesAndGoesGivesNoAnswerOnALentBackend(t *testing.T) {
+	t.Parallel()
+	const (
+		resetting = `RETURNS text LANGUAGE plpgsql AS $$ DECLARE zone text := current_setting('TimeZone'); seen text;
+			BEGIN RESET TimeZone; seen := public.mine(); PERFORM set_config('TimeZone', zone, false); RETURN seen; END $$`
+		harmless = "RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN public.mine(); END'"
+	)
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		s := newTenants(t, pg)
+		s.behind.Exec(t, "CREATE TABLE gate1 (); CREATE TABLE gate2 (); CREATE DOMAIN number AS int", "CREATE FUNCTION sly(int) "+resetting,
+			"CREATE FUNCTION wide(numeric) "+harmless, "CREATE OPERATOR @# (RIGHTARG = numeric, FUNCTION = wide)")
+		client, gates := s.clients[0].proxied, []*harness.Client{s.behind.Dial(t), s.behind.Dial(t)}
+		for n, c := range []struct{ call, comes, goes string }{
+			{"later()", "CREATE OR REPLACE FUNCTION later() " + resetting, "CREATE OR REPLACE FUNCTION later() " + harmless},
+			{"wide(1)", "CREATE FUNCTION wide(int) " + resetting, "DROP FUNCTION wide(int)"},
+			{"@# 1", "CREATE OPERATOR @# (RIGHTARG = int, FUNCTION = sly)", "DROP OPERATOR @# (NONE, int)"},
+			{"1::number", "ALTER DOMAIN number ADD CONSTRAINT passing CHECK (sly(VALUE) LIKE 'Asia%')", "ALTER DOMAIN number DROP CONSTRAINT passing"},
+		} {
+			s.behind.Exec(t, fmt.Sprintf(`CREATE FUNCTION gated%d(run bool) RETURNS text LANGUAGE plpgsql AS 'DECLARE seen text;
+				BEGIN PERFORM FROM public.gate1; IF run THEN seen := %s; END IF; PERFORM FROM public.gate2; RETURN seen; END'`, n, c.call))
+			client.MustQuery(t, fmt.Sprintf("SELECT gated%d(false)", n))
+			for i, gate := range gates {
+				gate.MustQuery(t, fmt.Sprintf("BEGIN; LOCK gate%d", i+1))
+			}
+			harness.Must(t, client.Send(harness.Query(fmt.Sprintf("SELECT gated%d(true)", n))))
+			for i, ddl := range []string{c.comes, c.goes} {
+				harness.Eventually(t, "the statement to wait", func() bool {
+					return s.behind.Value(t, fmt.Sprintf("SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'gate%d'::regclass", i+1)) == "1"
+				})
+				s.behind.Exec(t, ddl)
+				gates[i].MustQuery(t, "COMMIT")
+			}
+			replies := client.Receive()
+			if want := client.MustQuery(t, "SELECT "+c.call); replies.Code() != "40001" && !slices.Equal(replies.Rows(), want) {
+				t.Errorf("%s gives %s, but beside %s:\n%v", c.call, want, c.comes, replies)
+			}
+		}
+	})
+}
+
+func TestSettingsKeepTheirSourceAcrossLentBackends(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		s := newTenants(t, pg)
+		c := s.clients[1] // whose zone the server spells otherwise
+		for _, statements := range [][]string{
+			{"SET work_mem = '5MB'"},
+			{"SET lock_timeout = '6min'", "SET TimeZone = 'america/new_york'"},
+			{"BEGIN", "SELECT mine()", "RESET TimeZone", "RESET lock_timeout", "COMMIT"},
+			{"BEGIN", "SELECT mine()", "SET lock_timeout = '6min'", "ROLLBACK"},
+			{"BEGIN", "SELECT mine()", "SET lock_timeout = '6min'", "COMMIT", "SELECT mine()"},
+			{"RESET work_mem", "SELECT mine()", "RESET ALL"},
+		} {
+			for _, sql := range append(statements, "SELECT name, source, setting FROM pg_settings WHERE name IN ('TimeZone', 'DateStyle', 'lock_timeout', 'search_path')") {
+				s.both(t, c, harness.Query(sql))
+			}
+		}
+	})
+}

@@ -63,7 +63,7 @@ func (c *Checker) explainReads(db *schema.Database, asciiSafe bool) {
 	}
 }
 
-// stampsHold reports whether the backend's other reads are of schemas, functions, types and domains' checks, and none of those has changed since MovedAt.
+// stampsHold reports whether the backend's other reads are of schemas, functions, types, operators and domains' checks, and none of those has changed since MovedAt.
 // If not, the caller must advance that.
 func (c *Checker) stampsHold(db *schema.Database, others lease.Reads, asciiSafe bool) bool {
 	args := lease.StampArgs(c.others, others, 0)
@@ -80,6 +80,13 @@ func (c *Checker) stampsHold(db *schema.Database, others lease.Reads, asciiSafe 
 		c.Execute(lease.Stamp, relay.Asked(), args...)
 	})
 	return len(rows) > 0 && c.stamps.Take(args, rows[0])
+}
+
+// queueFirstStamp lets stampsHold explain the first transaction's reads.
+func (c *Checker) queueFirstStamp() {
+	o := relay.Asked()
+	o.Takes = func(row []string) { c.stamps.Take(lease.FirstStampArgs, row) }
+	c.Execute(lease.Stamp, o, lease.FirstStampArgs...)
 }
 
 // callWitnesses has the backend read all domains of the transaction's proofs, and returns the arguments of lease.Stamp for its reads until then.

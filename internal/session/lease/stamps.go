@@ -9,29 +9,32 @@ import (
 	"strings"
 )
 
-// A backend also reads schemas, functions, types and domains' checks when it first uses them. That is harmless if none has changed, even
+// A backend also reads schemas, functions, types, operators and domains' checks when it first uses them. That is harmless if none has changed, even
 // for a moment. A row that outlasts its change has another xmin. One that has come and gone can have run code only by way of a
 // function, a relation, a cast, an operator or a domain, and each of those shows. See journal/first-uses.md.
 
 // stamped are the catalogs whose reads Stamps can explain, in the order of its columns. That of the domains' checks follows.
-var stamped = [...]int{pgNamespace, pgProc, pgType}
+var stamped = [...]int{pgNamespace, pgProc, pgType, pgOperator}
 
-// A backend forgets all its lists of namesakes when any function changes. So it is asked for a name that nobody else asks for.
+// A backend forgets all its lists of namesakes when any function, or operator, changes. So it is asked for names that nobody else asks for.
 const (
-	namesakesIndex = 2691
-	askSQL         = "pg_catalog.to_regproc('pg_catalog.pgcarpool_has_no_such_function') IS NULL"
+	namesakesIndex, operatorNamesIndex = 2691, 2689
+
+	askSQL          = "pg_catalog.to_regproc('pg_catalog.pgcarpool_has_no_such_function') IS NULL"
+	askOperatorsSQL = "pg_catalog.to_regoper('pg_catalog.@#@#@') IS NULL"
 )
 
 // It forgets all domains' checks when any constraint changes. So it is asked for those of the built-in domains. A client may have
-// read these again, but not all of them and another, if it has read those of only $3 domains.
-const askDomainsSQL = `(SELECT pg_catalog.int8ge(pg_catalog.count(*), $3) FROM pg_catalog.pg_type
-WHERE pg_catalog.int8gt($3, '0') AND oid OPERATOR(pg_catalog.>=) '12000'::pg_catalog.oid AND oid OPERATOR(pg_catalog.<) '16384'::pg_catalog.oid
+// read these again, but not all of them and another, if it has read those of only $4 domains.
+const askDomainsSQL = `(SELECT pg_catalog.int8ge(pg_catalog.count(*), $4) FROM pg_catalog.pg_type
+WHERE pg_catalog.int8gt($4, '0') AND oid OPERATOR(pg_catalog.>=) '12000'::pg_catalog.oid AND oid OPERATOR(pg_catalog.<) '16384'::pg_catalog.oid
 AND CASE WHEN pg_catalog.chareq(typtype, 'd') THEN pg_catalog.domain_in(NULL, oid, -1) IS NULL END)`
 
 // A commit is visible before other backends are told of it, but keeps its locks until they are. So unless a dropped
-// function or constraint is still locked, the backend has heard of all that its snapshot shows.
-var heardSQL = fmt.Sprintf(`CASE WHEN NOT EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE ($1 OR $2 OR pg_catalog.int8gt($3, '0'))
-AND (pg_catalog.oideq(classid, '%d') OR pg_catalog.oideq(classid, '%d')) AND pg_catalog.texteq(mode, 'AccessExclusiveLock')) THEN %s IS NULL END`, pgProc, pgConstraint, catalog.HearSQL)
+// function, operator or constraint is still locked, the backend has heard of all that its snapshot shows.
+var heardSQL = fmt.Sprintf(`CASE WHEN NOT EXISTS (SELECT FROM pg_catalog.pg_lock_status() WHERE ($1 OR $2 OR $3 OR pg_catalog.int8gt($4, '0'))
+AND classid OPERATOR(pg_catalog.=) ANY ('{%d,%d,%d}'::pg_catalog.oid[]) AND pg_catalog.texteq(mode, 'AccessExclusiveLock')) THEN %s IS NULL END`,
+	pgProc, pgOperator, pgConstraint, catalog.HearSQL)
 
 // maxStamped is the size of a catalog from which its stamp would cost more than a refuted check.
 const maxStamped = 16 << 20
@@ -43,14 +46,19 @@ func stampSQL(wanted, table, rows string) string {
 		wanted, table, rows, maxStamped)
 }
 
-// Stamp gives Stamps, and then true if no function or check has come and gone since the backend last ran it.
+// Stamp gives Stamps, and then true if no function, operator or check has come and gone since the backend last ran it.
 var Stamp = Statement{14, "SELECT " + strings.Join([]string{
 	stampSQL("true", "pg_namespace", "true"),
 	stampSQL("$1", "pg_proc", "oid OPERATOR(pg_catalog.>=) '16384'::pg_catalog.oid"),
 	stampSQL("$2", "pg_type", "pg_catalog.oideq(typrelid, '0') AND pg_catalog.oidne(typarray, '0')"), // the others change with a relation or one of these
-	stampSQL("pg_catalog.int8gt($3, '0')", "pg_constraint", "pg_catalog.oidne(contypid, '0')"),
-	"CASE WHEN " + heardSQL + " THEN LEAST(" + catalog.WithoutScan(namesakesIndex, askSQL) + ", " + catalog.WithoutScan(domainChecksIndex, askDomainsSQL) + ") END", // AND would skip one
+	stampSQL("$3", "pg_operator", "oid OPERATOR(pg_catalog.>=) '16384'::pg_catalog.oid"),
+	stampSQL("pg_catalog.int8gt($4, '0')", "pg_constraint", "pg_catalog.oidne(contypid, '0')"),
+	"CASE WHEN " + heardSQL + " THEN LEAST(" + catalog.WithoutScan(namesakesIndex, askSQL) + ", " + catalog.WithoutScan(operatorNamesIndex, askOperatorsSQL) +
+		", " + catalog.WithoutScan(domainChecksIndex, askDomainsSQL) + ") END", // AND would skip one
 }, ", ")}
+
+// FirstStampArgs are those of a Stamp ahead of a backend's first transaction, which is sure to read all but domains.
+var FirstStampArgs = []string{"true", "true", "true", "0"}
 
 // builtInDomains is how many of those witnesses there are.
 const builtInDomains = 5

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -51,13 +52,15 @@ func (l *Loan) Split(own settings.Set) (settings.Startup, settings.Set) {
 func (e *Env) SetLent(lent bool) (values settings.Set) {
 	if e.Lent = lent; lent {
 		e.Startup, values = e.Loan.Split(e.Settings)
+		e.sources = sourcesOf(e.Loan, e.Settings)
 	} else {
 		e.Startup, values = e.Loan.whole, e.Settings
 		for name, given := range e.Loan.values.All() {
-			if value, _ := values.Get(name); value == given {
+			if value, _ := values.Get(name); value == given && !e.sources.has(name) {
 				values = values.Without(name)
 			}
 		}
+		e.sources = sources{}
 	}
 	e.Given = e.Startup.Settings()
 	e.assigned = settings.Set{}
@@ -99,7 +102,8 @@ const pinning = plain.Keeps | plain.KnowsPID | plain.Cursors
 // Shows reports whether statements may show that a backend is lent, other than by a reset that they spell.
 func (l *Loan) Shows(v *plain.Verdict) bool {
 	sets := slices.ContainsFunc(v.Settings, l.has) || slices.ContainsFunc(v.Locals, l.has)
-	return v.Level == plain.Owner || v.Kinds.Has(plain.ShowsOrigins|plain.RunsLate|plain.Latent|plain.Lingers|pinning) || sets && v.Kinds.Has(plain.MayReset)
+	checks := slices.ContainsFunc(v.Domains, func(oid uint32) bool { return oid >= catalog.FirstUserOID }) // one could come and go unseen
+	return v.Level == plain.Owner || checks || v.Kinds.Has(plain.ShowsOrigins|plain.RunsLate|plain.Latent|plain.Lingers|pinning) || sets && v.Kinds.Has(plain.MayReset)
 }
 
 // Resets reports whether they spell one of a lent setting.

@@ -10,23 +10,31 @@ import (
 
 // NoteAssigned follows a statement that is about to run. One that may as well set a name as reset it is taken to set it.
 func (e *Env) NoteAssigned(summary *classify.Summary, f *plain.State) {
-	if summary.Has(classify.Rollback, classify.RollbackTo) && (summary.Count == 1 || !summary.Has(classify.Commit)) {
+	if e.Lent {
+		e.sources.note(e.Loan, summary, f)
+	}
+	if rollsBack(summary) {
 		e.assigned = e.Valued
 		return
 	}
-	resets := func(name string) bool {
-		return slices.ContainsFunc(f.Defaults, func(d plain.Default) bool { return covers(d, name) && !d.Local })
-	}
 	for name := range e.assigned.All() {
-		if resets(name) {
+		if resetsForSession(f, name) {
 			e.assigned = e.assigned.Without(name)
 		}
 	}
 	for _, name := range f.Settings {
-		if onlyResets := summary.Count == 1 && !summary.Runs && resets(name); settings.IsCustom(name) && !onlyResets {
+		if onlyResets := summary.Count == 1 && !summary.Runs && resetsForSession(f, name); settings.IsCustom(name) && !onlyResets {
 			e.assigned = e.assigned.With(name, "")
 		}
 	}
+}
+
+func rollsBack(summary *classify.Summary) bool {
+	return summary.Has(classify.Rollback, classify.RollbackTo) && (summary.Count == 1 || !summary.Has(classify.Commit))
+}
+
+func resetsForSession(f *plain.State, name string) bool {
+	return slices.ContainsFunc(f.Defaults, func(d plain.Default) bool { return covers(d, name) && !d.Local })
 }
 
 // covers reports whether d resets the setting of this lower-case name.
@@ -37,14 +45,14 @@ func covers(d plain.Default, name string) bool {
 // IsPristine reports whether RESET ALL would change nothing, nor DISCARD ALL if that is meant.
 func (e *Env) IsPristine(discards bool) bool {
 	first := e.withLent(e.Named)
-	return e.Valued == first || !discards && e.Valued.Without(settings.Role).Without(settings.SessionAuthorization) == first
+	return e.sources == sources{} && (e.Valued == first || !discards && e.Valued.Without(settings.Role).Without(settings.SessionAuthorization) == first)
 }
 
 // Less returns the settings less those that a statement resets for the session, but for application_name.
 func (e *Env) Less(f *plain.State) settings.Set {
 	left := e.Settings
 	for name := range e.Settings.All() {
-		if name != settings.ApplicationName && slices.ContainsFunc(f.Defaults, func(d plain.Default) bool { return covers(d, name) && !d.Local }) {
+		if name != settings.ApplicationName && resetsForSession(f, name) {
 			left = left.Without(name)
 		}
 	}

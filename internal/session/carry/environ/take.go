@@ -59,7 +59,10 @@ func (t *Taking) Take(f *plain.State) (next settings.Set, err error) {
 	for _, row := range rows {
 		next = t.applySetting(next, row, f)
 	}
-	if next, err = t.withUnset(next, names, listing); err != nil {
+	if next, err = t.withUnset(next, names, listing); err == nil && t.Env.Lent {
+		next, err = t.asGiven(next)
+	}
+	if err != nil {
 		return next, err
 	}
 	_, hasUser := next.Get(settings.SessionAuthorization) // which unsets the role
@@ -71,7 +74,7 @@ func (t *Taking) Take(f *plain.State) (next settings.Set, err error) {
 }
 
 // Taken follows the Set of what a Taking has read.
-func (e *Env) Taken() { e.assigned = e.Valued }
+func (e *Env) Taken() { e.assigned, e.sources.ended = e.Valued, e.sources.now }
 
 // withUnset marks the custom settings that have just been read, and whose values are not the client's own. As its own
 // they would outrank the next reload. The server does not give their source, so the statements and the value must tell.
@@ -228,7 +231,6 @@ func (t *Taking) applySetting(values settings.Set, row []string, f *plain.State)
 // tell that: one that equals the default still outranks the next reload.
 func (t *Taking) hasSet(name string, f *plain.State) bool {
 	_, earlier := t.Env.Valued.Get(name)
-	resets := func(d plain.Default) bool { return covers(d, name) && !d.Local }
 	surely := !t.Failed && slices.Contains(f.Settings, name)
-	return (earlier || surely) && !slices.ContainsFunc(f.Defaults, resets)
+	return (earlier || surely) && !resetsForSession(f, name)
 }
