@@ -13,6 +13,18 @@ type Unread []byte
 // Starts reports whether the next message is known to be of the given type.
 func (u Unread) Starts(typ byte) bool { return len(u) > 0 && u[0] == typ }
 
+// Syncs reports whether the next message is a Sync, and has arrived whole.
+func (u Unread) Syncs() bool {
+	typ, body, _, whole := wire.Cut(u)
+	return whole && typ == wire.MsgSync && len(body) == 0
+}
+
+// ClosesAndSyncs reports whether the next two are a Close and such a Sync.
+func (u Unread) ClosesAndSyncs() bool {
+	typ, _, rest, whole := wire.Cut(u)
+	return whole && typ == wire.MsgClose && Unread(rest).Syncs()
+}
+
 // Binds reports whether the next message has arrived whole, and is a Bind of the named statement.
 func (u Unread) Binds(statement []byte) bool {
 	typ, body, _, whole := wire.Cut(u)
