@@ -15,7 +15,7 @@ func (v *Verdict) Projected() *Verdict { return v.projected }
 
 // kept leaves out the relations that are only read and written, of whose changes the server tells a backend. With many partitions they are slow to verify.
 func (w *walk) kept() *Verdict {
-	const asTable = read | write | truncateTree | fill | consult | lookUp
+	const asTable = read | write | truncateTree | fill | consult | lookUp | placed
 	uses := map[catalog.Key]use{}
 	for ; w.apart != nil; w = w.apart {
 		w.addUses(uses)

@@ -356,6 +356,8 @@ func (r *reader) resolve(parts []string, at position, hole, assigned, written bo
 			args = []argument{{name: comparedName, value: unknown}}
 		}
 		r.call(keyOf(parts), args)
+	} else if u.has(read) && (at == inFrom || at == inList) {
+		u |= placed
 	}
 	if u.has(read) && r.keyed {
 		u |= lookUp

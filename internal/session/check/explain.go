@@ -51,16 +51,28 @@ func (c *Checker) takeLook(db *schema.Database, rows [][]string, err error, sent
 	return lease.Reads(rows[0][1])
 }
 
-// explainReads is for an idle backend that has read definitions since its mark.
-func (c *Checker) explainReads(db *schema.Database, asciiSafe bool) {
-	if others := c.look(db); others != "" && c.quietSince < c.began && (others == c.others || c.stampsHold(db, others, asciiSafe)) {
+// explainReads is for an idle backend that has read definitions since its mark. It reports whether those were only of relations, and of schemas that have not changed.
+func (c *Checker) explainReads(db *schema.Database, asciiSafe bool) (onlyRelations bool) {
+	others, row := c.recount(db)
+	onlySchemas := others != c.others && lease.DifferInSchemasOnly(c.others, others)
+	c.schemas.watched = c.schemas.watched || onlySchemas
+	switch onlyRelations = others != "" && others == c.others || onlySchemas && c.schemas.since < c.began; {
+	case onlyRelations:
+		if c.rereadAt = c.quietSince; onlySchemas {
+			c.schemas.rereadAt = c.schemas.since
+		}
+		if row != nil {
+			c.Line.Reads, c.others = lease.Reads(row[lease.RecountReads]), lease.Reads(row[lease.RecountOthers])
+		}
+	case others != "" && c.quietSince < c.began && c.stampsHold(db, others, asciiSafe):
 		c.rereadAt = c.quietSince
-	} else {
+	default:
 		c.MovedAt = plain.Now()
 	}
 	if c.quietSince > c.began {
 		db.NoteSurprise(c.quietSince)
 	}
+	return onlyRelations
 }
 
 // stampsHold reports whether the backend's other reads are of schemas, functions, types, operators and domains' checks, and none of those has changed since MovedAt.
@@ -120,11 +132,11 @@ func (c *Checker) callWitnesses(db *schema.Database) []string {
 // verifyLate verifies a transaction's proofs after its end, where only relations are in doubt. That counts if none has
 // changed from before the transaction until now, since nothing can then have come and gone.
 func (c *Checker) verifyLate(r *schema.Reader, ask catalog.Ask) bool {
-	quiet := c.quietSince
+	quiet, since := c.quietSince, max(c.quietSince, c.schemas.since)
 	if quiet >= c.began {
 		return false
 	}
-	if _, err := r.Refresh(ask, quiet, slices.Clone(c.Reach.Verdicts)); err != nil || !c.verifiedSince(quiet) {
+	if _, err := r.Refresh(ask, since, slices.Clone(c.Reach.Verdicts)); err != nil || !c.verifiedSince(since) {
 		return false
 	}
 	return c.QuietSince(r.Database) == quiet

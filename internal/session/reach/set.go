@@ -23,6 +23,7 @@ type Set struct {
 	SinceLatent int  // how many there are, from the first that may define unproved code
 	Redefined   bool // that code may have run, and then been changed
 
+	locks  locks
 	met    map[*plain.Verdict]bool // once there are many
 	gists  map[gist]bool           // likewise
 	weight int                     // of those in met

@@ -54,6 +54,8 @@ type Line struct {
 	Reach   *plain.State        // what the client's statements may have changed
 	Placed  func(name []byte)   // is told of each name under which the backend may get a client's statement
 
+	Resent plain.Moment // when a trial was last rolled back
+
 	Bound     bool // the transaction has made a portal, or run a Query
 	Sent      bool // and that message has been written, not only queued
 	ParsedOwn bool // the node has queued a Parse of its own since the client's last Execute

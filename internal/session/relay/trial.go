@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/pipeline"
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
@@ -272,6 +273,7 @@ func (l *Line) eachSent(ops []Op, each func(o *Op, message []byte)) {
 
 // resend sends the trial's messages from an index on, but for its guard, behind any that are queued.
 func (l *Line) resend(ops []Op, from int) {
+	l.Resent = plain.Now()
 	l.eachSent(ops, func(o *Op, message []byte) {
 		if from--; from < 0 && !o.Guards {
 			l.Send = append(l.Send, message...)

@@ -16,7 +16,7 @@ type Database struct {
 	plain.Prover
 	Customs carry.Customs
 
-	turns      *turns
+	turns      turns
 	usualNames atomic.Pointer[settings.Set]
 	changed    atomic.Int64 // the plain.Moment of the last DDL through this node
 	read       atomic.Int64 // and of the last look-up

@@ -49,29 +49,45 @@ func (r *Reader) Prove(claim *plain.Statement, params [][]byte, path func() []st
 	return v
 }
 
+// maxRides is how often a look-up goes with another session's before it waits for a turn of its own.
+const maxRides = 4
+
 // Refresh replaces verdicts by ones whose definitions have been verified since a moment. After an error they say nothing.
 func (r *Reader) Refresh(ask catalog.Ask, since plain.Moment, verdicts []*plain.Verdict) (changed bool, err error) {
 	due := func(v *plain.Verdict) bool { return v.Verified() <= since }
 	if !slices.ContainsFunc(verdicts, due) {
 		return false, nil
 	}
-	end := r.turns.take()
-	reads := slices.ContainsFunc(verdicts, due)
-	defer end(reads)
-	if !reads {
-		return false, nil
-	}
-	if !r.IsForbidden() {
-		r.lookUps.Inc()
-		before := r.Size()
-		if changed, err = r.Database.Refresh(ask, since, verdicts); r.Size() > before {
-			r.set.Trim(r.Database)
+	for rides := 0; !r.IsForbidden(); rides++ {
+		others, end := r.turns.take(plain.Want{Since: since, Verdicts: verdicts}, rides < maxRides)
+		if end == nil { // another session has asked for it
+			if changed, settled := r.Settle(since, verdicts); settled {
+				return changed, nil
+			}
+			continue
 		}
-		if !IsDenial(err) {
+		if changed, err = r.read(ask, since, verdicts, others, end); !IsDenial(err) {
 			return changed, err
 		}
 		r.forbidden = time.Now()
 	}
 	verdicts[0] = reach.Closed(verdicts[0])
 	return false, nil
+}
+
+// read is a turn.
+func (r *Reader) read(ask catalog.Ask, since plain.Moment, verdicts []*plain.Verdict, others []plain.Want, end func()) (changed bool, err error) {
+	defer end()
+	before, asked := r.Size(), false
+	counted := func(sql string, args ...string) ([][]string, error) {
+		if !asked {
+			asked = true
+			r.lookUps.Inc()
+		}
+		return ask(sql, args...)
+	}
+	if changed, err = r.Database.Refresh(counted, since, verdicts, others...); r.Size() > before {
+		r.set.Trim(r.Database)
+	}
+	return changed, err
 }

@@ -29,7 +29,7 @@ func (s *Set) Join(name string) *Database {
 		if len(s.named) >= len(s.clients)+fewUnused {
 			maps.DeleteFunc(s.named, func(name string, _ *Database) bool { return s.clients[name] == 0 })
 		}
-		s.named[name] = &Database{turns: newTurns()}
+		s.named[name] = new(Database)
 		s.named[name].Vouch(s.vouched)
 	}
 	s.clients[name]++

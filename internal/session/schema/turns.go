@@ -1,60 +1,88 @@
 package schema
 
 import (
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
-// turns has sessions read a database's definitions one at a time. After DDL, or when many backends are new, all want the same ones.
-// But where each in the line has wanted others, as thousands of tenants do of a new node, several read at once.
+// turns has sessions read a database's definitions one at a time, and each for those that wait behind it.
+// After DDL they all want the same ones, and thousands of tenants want one each. Either way a query serves the whole line.
 type turns struct {
-	first, further chan struct{} // a slot is full while a session reads
-	taken          atomic.Uint64
-	unlike         atomic.Int32 // how many in a row have waited, and then still had to read
+	mu    sync.Mutex
+	busy  bool
+	taken uint64
+	line  []*waiter
+}
+
+type waiter struct {
+	want  plain.Want
+	rides bool          // another may read for it
+	wake  chan struct{} // is closed when its turn has come, or the one that it went with has ended
+	turn  bool
 }
 
 const (
-	furtherTurns = 7
-	minUnlike    = 8
+	maxRiders = 128
+	patience  = 200 * time.Millisecond
 )
 
-func newTurns() *turns {
-	return &turns{first: make(chan struct{}, 1), further: make(chan struct{}, furtherTurns)}
+// take waits for other sessions' look-ups, unless those are stuck. It returns the wants that the caller should take along, and
+// what ends its turn. That is nil if its own want has gone with another's.
+func (t *turns) take(want plain.Want, rides bool) (others []plain.Want, end func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.busy {
+		want.Verdicts = slices.Clone(want.Verdicts)
+		w := &waiter{want: want, rides: rides, wake: make(chan struct{})}
+		if t.line = append(t.line, w); !t.await(w) {
+			t.line = slices.DeleteFunc(t.line, func(other *waiter) bool { return other == w })
+			return nil, func() {}
+		} else if !w.turn {
+			return nil, nil
+		}
+	}
+	t.busy = true
+	t.taken++
+	var riders []*waiter
+	t.line = slices.DeleteFunc(t.line, func(w *waiter) bool {
+		if !w.rides || len(riders) == maxRiders {
+			return false
+		}
+		riders, others = append(riders, w), append(others, w.want)
+		return true
+	})
+	return others, func() { t.end(riders) }
 }
 
-// take waits for other sessions' look-ups, unless those are stuck. It returns what ends the turn.
-func (t *turns) take() (end func(hasRead bool)) {
-	const patience = 200 * time.Millisecond
-	select {
-	case t.first <- struct{}{}:
-		t.unlike.Store(0)
-		t.taken.Add(1)
-		return func(bool) { <-t.first }
-	default:
-	}
+// await lets go of the lock meanwhile. It reports false if one turn has lasted for too long.
+func (t *turns) await(w *waiter) bool {
 	for {
-		before, slots, further := t.taken.Load(), t.first, t.further
-		if t.unlike.Load() < minUnlike {
-			further = nil
-		}
+		before := t.taken
+		t.mu.Unlock()
 		select {
-		case slots <- struct{}{}:
-		case further <- struct{}{}:
-			slots = further
+		case <-w.wake:
+			t.mu.Lock()
+			return true
 		case <-time.After(patience):
-			if t.taken.Load() == before {
-				return func(bool) {}
-			}
-			continue
 		}
-		t.taken.Add(1)
-		return func(hasRead bool) {
-			if n := t.unlike.Load(); hasRead {
-				t.unlike.Store(min(n+1, 2*minUnlike))
-			} else {
-				t.unlike.Store(n / 2)
-			}
-			<-slots
+		if t.mu.Lock(); w.turn || t.taken == before {
+			return w.turn
 		}
+	}
+}
+
+func (t *turns) end(riders []*waiter) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, w := range riders {
+		close(w.wake)
+	}
+	if t.busy = len(t.line) > 0; t.busy {
+		t.line[0].turn = true
+		close(t.line[0].wake)
+		t.line = slices.Delete(t.line, 0, 1)
 	}
 }

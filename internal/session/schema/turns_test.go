@@ -6,39 +6,66 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
-func TestOnlyUnlikeLookUpsRunSideBySide(t *testing.T) {
-	for subjects, want := range map[int]int32{1: 1, 500: 1 + furtherTurns} {
+func TestOneLookUpServesTheLine(t *testing.T) {
+	const sessions = 500
+	for rides, want := range map[bool]int32{true: 1 + (sessions-1+maxRiders)/(maxRiders+1), false: sessions} {
 		synctest.Test(t, func(t *testing.T) {
 			var (
-				known    sync.Map
-				reading  atomic.Int32
-				mu       sync.Mutex
-				most     int32
-				sessions sync.WaitGroup
+				line           turns
+				read           sync.Map
+				reading, taken atomic.Int32
+				all            sync.WaitGroup
 			)
-			turns := newTurns()
-			for i := range 500 {
-				sessions.Go(func() {
-					end := turns.take()
-					_, isKnown := known.Load(i % subjects)
-					if !isKnown {
-						reading.Add(1)
+			for n := range plain.Moment(sessions) {
+				all.Go(func() {
+					if others, end := line.take(plain.Want{Since: n}, rides); end != nil {
+						if taken.Add(1); reading.Add(1) > 1 {
+							t.Error("two read at once")
+						}
 						time.Sleep(time.Millisecond)
-						mu.Lock()
-						most = max(most, reading.Add(-1)+1)
-						mu.Unlock()
-						time.Sleep(time.Millisecond)
-						known.Store(i%subjects, true)
+						for _, w := range append(others, plain.Want{Since: n}) {
+							read.Store(w.Since, true)
+						}
+						reading.Add(-1)
+						end()
 					}
-					end(!isKnown)
+					if _, ok := read.Load(n); !ok {
+						t.Errorf("session %d went on, and nobody had read for it", n)
+					}
 				})
 			}
-			sessions.Wait()
-			if most != want {
-				t.Errorf("with %d subjects, %d read at once", subjects, most)
+			if all.Wait(); taken.Load() != want || line.busy {
+				t.Errorf("%d turns, want %d; still busy: %t", taken.Load(), want, line.busy)
 			}
 		})
 	}
+}
+
+func TestNobodyWaitsForAStuckLookUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var line turns
+		var all sync.WaitGroup
+		var alone atomic.Int32
+		_, end := line.take(plain.Want{}, true)
+		for range 3 { // the first of them takes the others along, and is stuck
+			all.Go(func() {
+				began := time.Now()
+				if others, end := line.take(plain.Want{}, true); len(others) > 0 {
+					time.Sleep(time.Hour)
+					end()
+				} else if end != nil && time.Since(began) <= 2*patience {
+					alone.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		end()
+		if all.Wait(); alone.Load() != 2 {
+			t.Errorf("%d went on alone, want 2", alone.Load())
+		}
+	})
 }
