@@ -8,7 +8,7 @@ const (
 	lazy traits = 1 << iota
 	// subquery says that it reads tables.
 	subquery
-	// simple nodes convert no value but by the functions that they name, and read no setting.
+	// simple nodes convert no value but by the functions that they name, and read no zone or style unless they read the clock.
 	simple
 )
 
@@ -16,7 +16,7 @@ const (
 // Before adding one, read what the server's ExecInitExprRec does for it.
 var nodes = map[string]traits{
 	"VAR": simple, "CONST": simple, "CASETESTEXPR": simple, "COERCETODOMAINVALUE": simple,
-	"FUNCEXPR": simple, "NAMEDARGEXPR": 0, "OPEXPR": simple, "DISTINCTEXPR": simple, "NULLIFEXPR": simple, "SCALARARRAYOPEXPR": simple, "SQLVALUEFUNCTION": 0,
+	"FUNCEXPR": simple, "NAMEDARGEXPR": 0, "OPEXPR": simple, "DISTINCTEXPR": simple, "NULLIFEXPR": simple, "SCALARARRAYOPEXPR": simple, "SQLVALUEFUNCTION": simple,
 	"RELABELTYPE": simple, "COLLATEEXPR": simple, "COERCETODOMAIN": simple, "ARRAYCOERCEEXPR": simple,
 	"ARRAYEXPR": simple, "ROWEXPR": 0, "FIELDSELECT": 0, "MINMAXEXPR": 0, "NULLTEST": simple, "BOOLEANTEST": simple,
 

@@ -57,13 +57,64 @@ func readLostClaim(p *program, _ *step) error {
 	if !ok || n < 0 || n >= len(p.claimed) {
 		return errMismatch
 	}
-	p.claimed[n].Fate = Contested
-	p.claimed[n].Form.Shape.Guards.noteRace()
+	p.claimed[n].loseClaim()
 	return nil
 }
 
-// A transaction without a prelude cannot leave out a row whose key another flush has claimed, and would roll that one
-// back by storing it. So while a table's flushes make claims, such a transaction waits for its own.
+func (r *Row) loseClaim() {
+	r.Fate, r.Guard = Contested, 0
+	r.Form.Shape.Guards.noteRace()
+}
+
+// expectsRivals reports whether the keys that are probed for should be claimed too.
+func (s *Shape) expectsRivals() bool {
+	return s.Guards.hasRaces() || !s.Table.isCrowded() || s.Plan.Conflict != plan.NoClause
+}
+
+// Claims returns how many the row is likely to need. now is in Unix nanoseconds.
+func (r *Row) Claims(now int64) int {
+	s := r.Form.Shape
+	probes := s.Guards.IsOn(plan.GuardKeys) || s.Plan.Conflict != plan.NoClause && s.newKeys.mayProbe(s)
+	if probes && (s.expectsRivals() || r.unit != nil || isTrialOfClaims(now)) || r.awaitsClaims(now) {
+		return s.Guards.repeatedKeys().Count(len(r.Keys))
+	}
+	return 0
+}
+
+// A statement over arrays can make its own claims, one for each row. ON CONFLICT then finds a stored key, and never waits for another
+// flush's. That wait would be for a commit, so the claims pay where the server is far. They also keep it from failing a flush with a prelude.
+
+// isTrialOfClaims picks the seconds in which all nodes make such claims in any case. Without them a race shows only as a wait.
+func isTrialOfClaims(now int64) bool { return now/int64(time.Second)%16 == 0 }
+
+// chooseInlineClaims is for a flush without a prelude.
+func (s *shaped) chooseInlineClaims(job *Job) {
+	now := time.Now().UnixNano()
+	pays := !job.Near && (s.claims || isTrialOfClaims(now)) && s.Table.isCrowded() || now < s.Table.claimingTill().Load()
+	s.claimsInline = pays && s.probes && job.Claims >= s.rows && !job.Units && !job.Careful && !s.Plan.OwnOnly
+}
+
+// appendClaims appends the array of a Variant's Claims. A row that is sent twice is known by its first key.
+func appendClaims(dst []byte, rows []*Row, keys plan.KeySet) []byte {
+	dst, mark := value.BeginArray(dst, pgtype.Int8OID)
+	for _, r := range rows {
+		var claim uint64
+		for i := 0; i < len(r.Keys) && claim == 0; i++ {
+			if keys.Has(i) {
+				claim = r.Keys[i]
+			}
+		}
+		if claim == 0 {
+			dst = appendInt32(dst, -1)
+		} else {
+			dst = binary.BigEndian.AppendUint64(appendInt32(dst, 8), claim)
+		}
+	}
+	return value.EndArray(dst, mark, len(rows))
+}
+
+// Any other statement without a prelude cannot leave out a row whose key another flush has claimed, and would roll that one
+// back by storing it. So while a table's flushes make claims, its transaction waits for its own.
 
 // claiming says until when they do, whatever their shapes: in Unix nanoseconds, since each engine has a clock of its own.
 // Tables that share a place in it only wait for claims needlessly.
@@ -79,7 +130,7 @@ func (t *Table) claimingTill() *atomic.Int64 { return &claiming[int(t.facts.OID)
 // noteClaims follows a commit.
 func (p *program) noteClaims() {
 	for i := range p.shapes {
-		if s := &p.shapes[i]; s.early&plan.GuardKeys != 0 && s.claims && s.Table.isCrowded() {
+		if s := &p.shapes[i]; (s.early&plan.GuardKeys != 0 && s.claims || s.claimsInline && !p.job.Near) && s.Table.isCrowded() {
 			s.Table.claimingTill().Store(time.Now().Add(claimingLasts).UnixNano())
 		}
 	}
@@ -104,11 +155,13 @@ func (p *program) awaitClaims(rows ...*Row) {
 	var keys []uint64
 	now := time.Now().UnixNano()
 	for _, r := range rows {
-		if r.awaitsClaims(now) {
-			keys = append(keys, r.Keys...)
+		for i, key := range r.Keys {
+			if key != 0 && r.awaitsClaims(now) && r.Form.Shape.Guards.repeatedKeys().Has(i) {
+				keys = append(keys, key)
+			}
 		}
 	}
-	if keys = slices.DeleteFunc(keys, func(key uint64) bool { return key == 0 }); len(keys) == 0 {
+	if len(keys) == 0 {
 		return
 	}
 	slices.Sort(keys)
@@ -118,6 +171,19 @@ func (p *program) awaitClaims(rows ...*Row) {
 	}
 	p.scratch = value.EndArray(hashes, mark, len(keys))
 	p.query(&awaitStatement, step{role: forClaims}, p.scratch[4:])
+}
+
+// awaitOtherClaims is awaitClaims for the rows of a flush whose statements make none.
+func (p *program) awaitOtherClaims() {
+	rows := p.spare[:0]
+	for _, piece := range p.pieces {
+		if piece.encoding != Arrays || !p.shaped(p.rows[piece.first].Form.Shape).claimsInline {
+			rows = append(rows, p.rows[piece.first:piece.end]...)
+		}
+	}
+	p.awaitClaims(rows...)
+	clear(rows)
+	p.spare = rows
 }
 
 // giveUpClaims follows a failure of that wait. The claim may be a paused node's.

@@ -46,6 +46,11 @@ func (k *newKeys) earn(credit int) (spent bool) {
 // pause returns for how many rows a spent account copies none. It grows, since each trial meets the keys of nodes that claim none.
 func (k *newKeys) pause() int64 { return guardRows / 2 << k.losses.Load() }
 
+// mayProbe reports whether chooseProbe is likely to choose one.
+func (k *newKeys) mayProbe(s *Shape) bool {
+	return s.Plan.Copy != nil && s.Guards.rows.Load() >= k.clauseTill.Load() && k.unbroken.Load() < guardRows
+}
+
 // chooseProbe decides whether rows with a conflict clause are copied, and whether a probe comes first.
 func (s *shaped) chooseProbe(job *Job) {
 	switch k := &s.newKeys; {

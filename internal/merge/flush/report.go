@@ -98,7 +98,11 @@ func (p *program) readRejected(text []byte) error {
 		if err != nil || guardErr != nil || place < 0 || place >= len(p.rows) || p.rows[place].Fate == Stored {
 			return errMismatch
 		}
-		p.rows[place].Fate, p.rows[place].Guard = TurnedAway, plan.Guards(guard)
+		if r := p.rows[place]; plan.Guards(guard) == plan.GuardKeys {
+			r.loseClaim()
+		} else {
+			r.Fate, r.Guard = TurnedAway, plan.Guards(guard)
+		}
 	}
 	return nil
 }

@@ -10,11 +10,13 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Rows of clients with different time zones and styles share a flush. Each statement runs under the Style of its rows, and is
 // prepared under that alone, since a plan may hold it. Rows of unlike styles share a statement only where a whitelist shows that
-// it reads none (plan/style.go). No constraint is left for the commit. Guards may run under any style, since a wrong one changes no answer.
+// it reads none (plan/style.go), or only as each row passes (plan/follows.go).
+// No constraint is left for the commit. Guards may run under any style, since a wrong one changes no answer.
 // See journal/one-flush-for-all-zones.md.
 
 // Style is a value for each of styleNames. The zero Style stands for whatever a backend has.
@@ -110,7 +112,38 @@ func (p *program) enter(s Style, at step) {
 
 // enterFor is enter for a range of rows, which have a statement in an encoding. They fail if the server refuses their Style.
 func (p *program) enterFor(first, end int, e Encoding) {
-	p.enter(p.rows[first].styleIn(e), step{role: forRows, first: first, end: end, encoding: e})
+	style := p.rows[first].styleIn(e)
+	if e == Arrays && mixesStyles(p.rows[first:end]) { // so that one copy of its statement serves
+		style = Style{}
+	}
+	p.enter(style, step{role: forRows, first: first, end: end, encoding: e})
+}
+
+// followsStyle reports whether the row may share its statement with any other of its shape that does.
+func (r *Row) followsStyle() bool { return r.encoding == Arrays && r.Form.followsStyle && r.Style != Style{} }
+
+// mixesStyles reports whether the rows of a piece over arrays need several.
+func mixesStyles(rows []*Row) bool {
+	return slices.ContainsFunc(rows, func(r *Row) bool { return r.styleIn(Arrays) != rows[0].styleIn(Arrays) })
+}
+
+// appendStyles appends the arrays of a Variant's Styles. Their statement leaves the transaction in the last.
+func (p *program) appendStyles(dst []byte, rows []*Row) []byte {
+	before := p.style
+	for _, name := range styleNames {
+		var mark int
+		dst, mark = value.BeginArray(dst, pgtype.TextOID)
+		p.style = before
+		for _, r := range rows {
+			var text []byte
+			if s := r.styleIn(Arrays); s != p.style && s != (Style{}) {
+				p.style, text = s, []byte(s.value(name))
+			}
+			dst = wire.AppendValue(dst, text)
+		}
+		dst = value.EndArray(dst, mark, len(rows))
+	}
+	return dst
 }
 
 // enterCommonStyle makes a Style the usual one if all rows have it, and some need it. Their guards then have it too.

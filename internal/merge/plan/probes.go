@@ -21,6 +21,16 @@ const AllKeys = ^KeySet(0)
 // Has reports whether the key at an index is in the set. Those past the last bit always are.
 func (s KeySet) Has(index int) bool { return ^s&(1<<index) == 0 }
 
+// Count returns how many of so many keys are in the set.
+func (s KeySet) Count(keys int) (n int) {
+	for i := range keys {
+		if s.Has(i) {
+			n++
+		}
+	}
+	return n
+}
+
 // KeysNamed returns the keys that an error may mean by a constraint's name.
 func (p *Plan) KeysNamed(constraint string) KeySet {
 	i := slices.IndexFunc(p.probes, func(probe probe) bool { return probe.constraint == constraint })

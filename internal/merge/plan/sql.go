@@ -182,9 +182,9 @@ func elementAt(array, place string) string {
 }
 
 // source returns the subquery u. Set-returning functions in a select list advance together, and pad a short array with NULL.
-// If reads is not nil, u has only the slots that it marks, and draws no IDs.
-func (p *Plan) source(reads []bool) string {
-	list := []string{places + " AS o"}
+// If reads is not nil, u has only the slots that it marks, and draws no IDs. It has some more columns too.
+func (p *Plan) source(reads []bool, more ...string) string {
+	list := append([]string{places + " AS o"}, more...)
 	for i := range p.Slots {
 		for _, part := range p.Slots[i].Parts() {
 			if part != Elements && (reads == nil || reads[i]) {
@@ -261,6 +261,28 @@ type Variant struct {
 	// Folds is for the repeats of keys; see Fold. It excludes Guards and Ticks, and adds an array of bigint. That has
 	// for each row a 1 if it is its key's last, and then each counter's sum of the key's earlier steps.
 	Folds bool
+	// Claims adds an array of bigint behind those. A row is rejected in the name of GuardKeys if another transaction has that advisory lock.
+	Claims bool
+	// Styles adds three arrays of text behind that; see styleColumns.
+	Styles bool
+}
+
+// columns returns those of u that the Variant adds to a plan's parameters.
+func (v Variant) columns(params int) (columns []string) {
+	var names []string
+	if v.Ticks || v.Folds {
+		params++
+	}
+	if v.Claims {
+		names = append(names, "claim")
+	}
+	if v.Styles {
+		names = append(names, styleColumns...)
+	}
+	for i, name := range names {
+		columns = append(columns, fmt.Sprintf("pg_catalog.unnest($%d) AS %s", params+1+i, name))
+	}
+	return columns
 }
 
 // Tagged reports whether the statement for many rows returns a row for each one that
@@ -283,7 +305,7 @@ func (p *Plan) SQL(v Variant) string {
 			values = append(values, p.inRow(c.sql))
 		}
 	}
-	sql := fmt.Sprintf("%s\nSELECT %s\nFROM %s", p.head(p.columns), strings.Join(values, ", "), p.source(nil))
+	sql := fmt.Sprintf("%s\nSELECT %s\nFROM %s", p.head(p.columns), strings.Join(values, ", "), p.source(nil, v.columns(len(p.Params()))...))
 
 	whens, witnesses := "", slices.Clone(p.witnesses)
 	for i := range p.Slots { // alone, each is read when it is bound
@@ -291,15 +313,19 @@ func (p *Plan) SQL(v Variant) string {
 			witnesses = append(witnesses, slotSQL(i))
 		}
 	}
+	if v.Styles {
+		whens = enterStyle
+	}
 	if p.Tagged(v) {
-		whens = fmt.Sprintf(" WHEN pg_catalog.set_config(%s, u.o::pg_catalog.text, true) IS NULL THEN false", tagSetting)
+		whens += fmt.Sprintf(" WHEN pg_catalog.set_config(%s, u.o::pg_catalog.text, true) IS NULL THEN false", tagSetting)
 	}
 	if len(witnesses) > 0 {
 		whens += fmt.Sprintf("\n  WHEN NOT (%s) THEN false", p.inRow(witnessed(witnesses)))
 	}
-	whens += p.objections(v.Guards, func(guard Guards) string {
-		return appendTo(RejectedSetting, fmt.Sprintf("u.o, ' %d '", guard)) + " IS NULL"
-	})
+	reject := func(guard Guards) string { return appendTo(RejectedSetting, fmt.Sprintf("u.o, ' %d '", guard)) + " IS NULL" }
+	if whens += p.objections(v.Guards, reject); v.Claims {
+		whens += "\n  WHEN NOT pg_catalog.pg_try_advisory_xact_lock(u.claim) THEN " + reject(GuardKeys)
+	}
 	if whens != "" {
 		sql += "\nWHERE CASE" + whens + "\n  ELSE true END"
 	}

@@ -33,6 +33,7 @@ func (b *builder) noteStyle() {
 	p := &b.plan
 	p.StoresAlike = b.storesAlike()
 	p.ComputesAlike = p.StoresAlike && b.computesAlike()
+	p.FollowsStyle = p.StoresAlike && b.followsStyle()
 	for i := range b.binding.Returned {
 		item := &b.binding.Returned[i]
 		if at := slices.IndexFunc(b.row, func(c *column) bool { return sqltext.QuoteIdent(c.Name) == item.SQL }); at >= 0 {
@@ -67,10 +68,13 @@ func (b *builder) storesAlike() bool {
 }
 
 func (b *builder) runsAlike(e *catalog.Expression) bool {
-	callsOther := func(oid uint32) bool {
-		return !slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.OID == oid && b.worksAlike(&f) })
-	}
-	return !e.Intricate && !slices.ContainsFunc(e.Calls, callsOther)
+	return !e.Intricate && !e.Clock && b.callsOnly(e, b.worksAlike)
+}
+
+func (b *builder) callsOnly(e *catalog.Expression, allowed func(*catalog.Function) bool) bool {
+	return !slices.ContainsFunc(e.Calls, func(oid uint32) bool {
+		return !slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.OID == oid && allowed(&f) })
+	})
 }
 
 func (b *builder) worksAlike(f *catalog.Function) bool {
@@ -82,13 +86,11 @@ func (b *builder) worksAlike(f *catalog.Function) bool {
 // computesAlike reports the same of the statement's own text, RETURNING aside.
 func (b *builder) computesAlike() bool {
 	p := &b.plan
-	if p.with != "" || p.lookup != "" || strings.Contains(p.arbiter, "'") {
+	if p.with != "" || p.lookup != "" || !b.hasPlainArbiter() {
 		return false
 	}
-	for _, c := range b.row {
-		if c.listed && !c.direct && !c.drawn && !c.takesInstant(c.sql) && (c.given == nil || !b.isPlain(c.Type) || !b.isPlainText(*c.given)) {
-			return false
-		}
+	if slices.ContainsFunc(b.row, b.mayReadStyle) {
+		return false
 	}
 	conflict := b.Insert.Conflict
 	if conflict == nil {
@@ -102,7 +104,18 @@ func (b *builder) computesAlike() bool {
 			return false
 		}
 	}
-	return (conflict.Columns != nil || conflict.Constraint != "" || len(conflict.Target.Columns) == 0) && (conflict.Where == nil || b.isPlainText(*conflict.Where))
+	return conflict.Where == nil || b.isPlainText(*conflict.Where)
+}
+
+// hasPlainArbiter reports whether any conflict target is free of expressions and strings.
+func (b *builder) hasPlainArbiter() bool {
+	c := b.Insert.Conflict
+	return !strings.Contains(b.plan.arbiter, "'") && (c == nil || c.Columns != nil || c.Constraint != "" || len(c.Target.Columns) == 0)
+}
+
+// mayReadStyle reports whether the statement's text for a column may.
+func (b *builder) mayReadStyle(c *column) bool {
+	return c.listed && !c.direct && !c.drawn && !c.takesInstant(c.sql) && (c.given == nil || !b.isPlain(c.Type) || !b.isPlainText(*c.given))
 }
 
 // takesInstant reports whether sql is the row's time, and c keeps that as it is.
