@@ -66,11 +66,11 @@ func (f *flight) withUnits(rows []*row) []*row {
 // fitToUnits completes the job for a group of units.
 func (f *flight) fitToUnits(group batch.Group[*row]) {
 	job, rows, guarded := &f.job, 0, false
-	job.Units, job.Claims, job.InTurn = true, 0, f.queue.key.part == firstStripe
+	job.Units, job.InTurn = true, f.queue.key.part == firstStripe
 	for _, first := range group.Rows {
 		job.InTurn = job.InTurn && job.Now >= first.shape.noTurnTill.load()
 		for _, m := range first.unit.list {
-			rows, job.Claims = rows+1, job.Claims+len(m.row.Keys)
+			rows++
 			guarded = guarded || m.row.shape.Guards.On()&plan.Conditional != 0
 		}
 	}

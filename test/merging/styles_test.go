@@ -55,6 +55,43 @@ func TestRowsOfAllStylesShareACommit(t *testing.T) {
 	})
 }
 
+// Over arrays such rows share a statement too, which enters each one's style as it comes to it. That needs all else in it to read none.
+func TestRowsOfAllStylesShareAStatement(t *testing.T) {
+	const columns = "at timestamptz, span interval, day date, during tstzrange, who name DEFAULT current_user, x "
+	const year = "date_trunc('year', now())"
+	shares := []string{
+		"int GENERATED ALWAYS AS (1) STORED",
+		"timestamptz DEFAULT " + year,
+		"timestamp DEFAULT (" + year + " AT TIME ZONE 'utc')",
+		"date DEFAULT (" + year + " - interval '1 hour')",
+		"text DEFAULT to_char(" + year + ", 'TZ')",
+		"bigint DEFAULT extract(epoch FROM " + year + ")",
+	}
+	holds := []string{
+		"timestamp DEFAULT " + year + " + (timestamptz '2020-01-02 00:00+00' AT TIME ZONE 'IST' - timestamp '2020-01-02')",
+		"timestamp DEFAULT " + year + " + age('2020-03-31 20:00+00'::timestamptz, '2020-02-29 20:00+00')",
+		"timestamp DEFAULT (COALESCE(timestamptz '2020-01-02 00:00+00', now()) AT TIME ZONE 'IST')",
+	}
+	var schema []string
+	for n, last := range slices.Concat(shares, holds) {
+		schema = append(schema, fmt.Sprintf("CREATE TABLE t%d (%s%s)", n, columns, last))
+	}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		entering := s.watchFlushes("u.intervals", fewBackends...)
+		for n, last := range slices.Concat(shares, holds) {
+			inserts := inStyles(fmt.Sprintf(`INSERT INTO t%d (at, span, day, during) VALUES ('2020-01-02 03:04:05', '-1 2:00', '01/02/2030', '[2020-01-02,)') RETURNING *`, n), 2)
+			inserts = append(inserts, inStyles(fmt.Sprintf("INSERT INTO t%d (at, span, day, during) VALUES ('2020-01-02 03:04:05', NULL, NULL, NULL) RETURNING span, at", n), 1)...)
+			s.compare(inserts, false)
+			s.awaitStudies()
+			before := entering.count.Load()
+			s.compareAbreastUntil(inserts, last+" to share a commit", func(r *round) bool { return r.biggest == len(inserts) })
+			if shared := entering.count.Load() > before; shared != (n < len(shares)) {
+				t.Errorf("%s: that its rows have shared a statement is %t", last, shared)
+			}
+		}
+	})
+}
+
 // A backend has one plan of a function for all styles. So rows share one only if the function reads their style as it runs.
 func TestRowsOfAllStylesShareATriggerThatHoldsNone(t *testing.T) {
 	shares := []string{

@@ -7,7 +7,8 @@ import (
 
 // Report is what a flight has found.
 type Report struct {
-	Rows int // that it took from the queue
+	Rows   int // that it took from the queue
+	Claims int // that its first flush has asked for
 	// Of its last flush that committed or took too long, if there was one:
 	Sent         int
 	Took, Worked time.Duration // for the proxy, and for the server without its commit
@@ -26,6 +27,7 @@ type meter struct {
 	trip         float64 // a flush's mean time
 	worked, sent float64 // means for a flush
 	least        float64 // of the server's times for a row, lately. A crowded server spares a short flush now and then.
+	leastOutside float64 // likewise of a flush's time in its commit and on the network
 	untried      int     // flushes in a row that were no larger than slow rows allow
 
 	// The rows that were lately taken, and the sum of the times that their clients need to come round again.
@@ -78,6 +80,11 @@ func (m *meter) record(r Report, now time.Duration) {
 		follow(&m.trip, min(r.Took.Seconds(), max(3*m.trip, leastStall)))
 		follow(&m.worked, r.Worked.Seconds())
 		follow(&m.sent, float64(r.Sent))
+		if outside := (r.Took - r.Worked).Seconds(); m.leastOutside <= 0 || outside < m.leastOutside*leastRise {
+			m.leastOutside = outside
+		} else {
+			m.leastOutside *= leastRise
+		}
 		if m.untried++; float64(r.Sent) > max(1, longestWork*m.Slow.Seconds()/m.slowCost()) {
 			m.untried = 0
 		}

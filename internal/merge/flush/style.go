@@ -120,7 +120,9 @@ func (p *program) enterFor(first, end int, e Encoding) {
 }
 
 // followsStyle reports whether the row may share its statement with any other of its shape that does.
-func (r *Row) followsStyle() bool { return r.encoding == Arrays && r.Form.followsStyle && r.Style != Style{} }
+func (r *Row) followsStyle() bool {
+	return r.encoding == Arrays && r.Form.followsStyle && r.Style != Style{}
+}
 
 // mixesStyles reports whether the rows of a piece over arrays need several.
 func mixesStyles(rows []*Row) bool {

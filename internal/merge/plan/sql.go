@@ -322,7 +322,9 @@ func (p *Plan) SQL(v Variant) string {
 	if len(witnesses) > 0 {
 		whens += fmt.Sprintf("\n  WHEN NOT (%s) THEN false", p.inRow(witnessed(witnesses)))
 	}
-	reject := func(guard Guards) string { return appendTo(RejectedSetting, fmt.Sprintf("u.o, ' %d '", guard)) + " IS NULL" }
+	reject := func(guard Guards) string {
+		return appendTo(RejectedSetting, fmt.Sprintf("u.o, ' %d '", guard)) + " IS NULL"
+	}
 	if whens += p.objections(v.Guards, reject); v.Claims {
 		whens += "\n  WHEN NOT pg_catalog.pg_try_advisory_xact_lock(u.claim) THEN " + reject(GuardKeys)
 	}

@@ -1,0 +1,33 @@
+package batch
+
+import (
+	"testing"
+	"time"
+)
+
+// All flights of a backlog are stalled in their commits.
+func TestBacklogKeepsWithinItsRoom(t *testing.T) {
+	const backlog, room, perRow = 20_000, 3000, 20 * time.Microsecond
+	flying := func(commit, stall time.Duration) int {
+		q := Queue[int]{Worth: 20, Server: Server{Share: 1, Crowding: 1}, MaxFlights: 40, Room: room, abreast: 30, meter: meter{Slow: 25 * time.Millisecond}}
+		q.record(Report{Sent: 100, Took: 100*perRow + commit, Worked: 100 * perRow}, 0)
+		for row := range backlog {
+			q.Add(Entry[int]{Row: row})
+		}
+		for now := time.Duration(0); now < stall; now += time.Millisecond {
+			if start, _ := q.Start(now); start {
+				q.Take(nil, now)
+			}
+		}
+		return q.Flying()
+	}
+	if n := flying(2*time.Millisecond, roomWait/2); n > room || n < room*(leastOfRoom-1)/leastOfRoom {
+		t.Errorf("%d rows are in flight, with room for %d", n, room)
+	}
+	if n := flying(2*time.Millisecond, 3*roomWait/2); n <= room || n > room+room/leastOfRoom {
+		t.Errorf("after a long stall %d rows are in flight, want one small batch past %d", n, room)
+	}
+	if n := flying(60*time.Millisecond, roomWait/2); n != backlog {
+		t.Errorf("where each commit is slow, only %d rows are in flight", n)
+	}
+}
