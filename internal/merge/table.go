@@ -14,6 +14,7 @@ type table struct {
 	traffic
 	lent        bool        // its facts were read for another role
 	weight      int         // see weight.go; a lent one has none
+	padding     *padding    // nor has it this
 	stale       atomic.Bool // there is a newer version; this is final
 	staleAt     instant
 	nearEndTill instant

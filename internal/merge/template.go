@@ -116,7 +116,7 @@ func (v *verdict) expired(e *Engine, now time.Duration) bool {
 	if v.shape == nil && v.born < e.schemaChanged.load() {
 		return now > v.born+refusalAfterDDL
 	}
-	return now > v.born+v.lifetime
+	return now > v.born+v.lifetime || now > v.born+firstRefusal/4 && v.lacksPadding()
 }
 
 // touch records a use, seldom enough to cost nothing.

@@ -130,7 +130,9 @@ func (b *builder) addSlot(t *catalog.Type, source Source) (int, error) {
 	}
 	source.Codec.To, source.Codec.UTF8 = slot.Type, b.UTF8
 	source.Codec.To.Temporal = source.Codec.To.Temporal || b.callsTimed()
-	b.used[source.Param+1] = true
+	if source.Param != NoParam {
+		b.used[source.Param+1] = true
+	}
 	b.plan.Slots = append(b.plan.Slots, slot)
 	b.binding.Sources = append(b.binding.Sources, source)
 	return len(b.plan.Slots) - 1, nil

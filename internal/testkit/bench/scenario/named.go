@@ -107,7 +107,7 @@ func loads() (all []Named) {
 	group("units", "--bad 0.01 ", "three-rows", "outbox")
 	group("spellings", "--beside returning ", "prisma", "prisma-upsert --beside upsert",
 		"close --mode close --beside returning/prepared", "flush --mode flush --beside returning/prepared", "unsynced --mode unsynced --beside returning/describe",
-		"nulls --beside no-nulls", "expressions", "select", "function --beside generated", "plpgsql --beside generated", "tenants", "paths")
+		"nulls --beside no-nulls", "sparse --beside dense", "expressions", "select", "function --beside generated", "plpgsql --beside generated", "tenants", "paths")
 	for _, n := range []Named{ // these take minutes, or need an extension that PostgreSQL does not ship
 		{"long", "daily480", "--rate 22000 --duration 90s --no-ceiling" + partitions},
 		{"long", "daily5000", "--beside daily --warm-up 5s" + partitions},

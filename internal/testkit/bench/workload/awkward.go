@@ -123,6 +123,8 @@ var spellingForms = map[string]*form{
 	}),
 	"no-nulls": nullable(0),
 	"nulls":    nullable(0.3),
+	"sparse":   sparse(true),
+	"dense":    sparse(false),
 	"expressions": reference(func(f *form) {
 		f.source = "VALUES ($workflow_id, COALESCE($seq::int, 0), NULLIF($event_type, ''), CASE WHEN $seq::int <> 0 THEN $payload::jsonb END)"
 	}),
@@ -191,6 +193,18 @@ func nullable(share float64) *form {
 		for i := range 20 {
 			c := []column{countColumn, noteColumn}[i%2]
 			c.name, c.salt, c.nulls, c.defaults = fmt.Sprint(c.name, i), uint64(i+1), share, i%4 == 0
+			f.add(c)
+		}
+	})
+}
+
+// sparse has further columns that are often NULL, and whose clients may then leave them out.
+func sparse(omits bool) *form {
+	return reference(func(f *form) {
+		f.spelling.omits = omits
+		for i := range maxOmitted {
+			c := []column{countColumn, noteColumn}[i%2]
+			c.name, c.salt, c.nulls = fmt.Sprint(c.name, i), uint64(i+1), 0.4
 			f.add(c)
 		}
 	})

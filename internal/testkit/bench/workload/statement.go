@@ -17,7 +17,8 @@ import (
 type table struct {
 	*form
 	name    string
-	inserts []statement // one for each RETURNING list
+	inserts [][]statement // for each RETURNING list, one for each set of omitted columns
+	omits   []*column
 	leading statement
 }
 
@@ -53,20 +54,32 @@ func find(columns []column, name string) *column {
 }
 
 func newTable(f *form, name string) table {
-	t := table{form: f, name: name, leading: newStatement(expand(f.lead, name), f.columns)}
-	names, values := f.spelling.lists(f)
-	source := cmp.Or(f.source, "VALUES ("+values+")")
-	insert := strings.TrimSpace(fmt.Sprintf("INSERT INTO %s (%s) %s %s", cmp.Or(f.target, name), names, source, f.clause))
+	t := table{form: f, name: name, leading: newStatement(expand(f.lead, name), f.columns), omits: f.optional()}
 	for _, list := range f.returns {
-		sql := insert
-		if list != "" {
-			sql += " RETURNING " + list
+		var inserts []statement
+		for omitted := range 1 << len(t.omits) {
+			names, values := f.spelling.lists(f, omitted)
+			sql := strings.TrimSpace(fmt.Sprintf("INSERT INTO %s (%s) %s %s", cmp.Or(f.target, name), names, cmp.Or(f.source, "VALUES ("+values+")"), f.clause))
+			if list != "" {
+				sql += " RETURNING " + list
+			}
+			s := newStatement(expand(f.spelling.before+cmp.Or(f.statement, sql)+f.spelling.after, name), slices.Concat(f.columns, ownValues))
+			s.fields = f.fields(list)
+			inserts = append(inserts, s)
 		}
-		s := newStatement(expand(f.spelling.before+cmp.Or(f.statement, sql)+f.spelling.after, name), slices.Concat(f.columns, ownValues))
-		s.fields = f.fields(list)
-		t.inserts = append(t.inserts, s)
+		t.inserts = append(t.inserts, inserts)
 	}
 	return t
+}
+
+// omitted returns a bit for each column that a row's insert leaves out.
+func (t *table) omitted(r *Row) (bits int) {
+	for i, c := range t.omits {
+		if c.null(r) {
+			bits |= 1 << i
+		}
+	}
+	return bits
 }
 
 // columnList joins the columns' names, each behind a prefix.
@@ -85,7 +98,13 @@ func expand(sql, table string) string {
 }
 
 // Statements returns the number of distinct parameterised statements that a client has.
-func (w *Workload) Statements() int { return 2*w.Tables + 1 }
+func (w *Workload) Statements() int {
+	most := 1
+	for i := range w.tables {
+		most = max(most, 1<<len(w.tables[i].omits))
+	}
+	return (1+most)*w.Tables + 1
+}
 
 // Statement returns which of them a row uses.
 func (w *Workload) Statement(r *Row) int {
@@ -93,6 +112,8 @@ func (w *Workload) Statement(r *Row) int {
 		return w.Tables
 	} else if r.leads {
 		return w.Tables + 1 + int(r.Table)
+	} else if omitted := w.tables[r.Table].omitted(r); omitted != 0 {
+		return (1+omitted)*w.Tables + 1 + int(r.Table)
 	}
 	return int(r.Table)
 }
@@ -103,8 +124,8 @@ func (w *Workload) statement(r *Row) *statement {
 	} else if r.leads {
 		return &w.tables[r.Table].leading
 	}
-	inserts := w.tables[r.Table].inserts
-	return &inserts[r.Token.Client()%returningCycle%len(inserts)]
+	t := &w.tables[r.Table]
+	return &t.inserts[r.Token.Client()%returningCycle%len(t.inserts)][t.omitted(r)]
 }
 
 // AppendSQL appends a row's statement, with its values as literals or as parameters.
