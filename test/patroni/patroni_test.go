@@ -21,6 +21,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/audit"
+	campaign "github.com/pgcarpool/pgcarpool/internal/testkit/bench/fault"
 	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/load"
 	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/record"
 	"github.com/pgcarpool/pgcarpool/internal/testkit/bench/workload"
@@ -30,6 +31,7 @@ import (
 var (
 	clients = flag.Int("clients", 1000, "connections that insert")
 	rate    = flag.Float64("rate", 5000, "their statements a second")
+	shed    = flag.Duration("shed", 0, "lateness from which they drop what has fallen due")
 	only    = flag.String("fault", "", "play only the faults whose names begin so")
 )
 
@@ -144,7 +146,7 @@ func (s *site) play(f fault) {
 	w, err := workload.New(spec)
 	harness.Must(t, err)
 	harness.Must(t, w.Create(t.Context(), leader.admin().URL()))
-	config := load.Config{URL: leader.admin().URL(), Rate: *rate, Timeout: time.Hour}
+	config := load.Config{URL: leader.admin().URL(), Rate: *rate, Shed: *shed, Timeout: time.Hour}
 	var idlers []*harness.Client
 	for _, node := range s.nodes {
 		idler := leader.admin().Via(node.Addr).Dial(t)
@@ -170,7 +172,10 @@ func (s *site) play(f fault) {
 		probe(leader)
 	}
 	promoted := <-writable
-	awaitLoad((promoted - struck).Seconds() + 5) // what fell due meanwhile, and more
+	if *shed == 0 {
+		awaitLoad((promoted - struck).Seconds()) // what fell due meanwhile
+	}
+	awaitLoad(6)
 	mend()
 	s.awaitHealth()
 	s.awaitNodes()
@@ -202,9 +207,11 @@ func awaitCommit(ctx context.Context, m *member) time.Time {
 	return time.Now()
 }
 
-// judge demands that a client loses its connection only with a request that the old leader had, and returns what clients have seen.
+// judge demands that a client loses its connection only with a request that the old leader had, or for an answer from behind
+// that one's last commit. It returns what clients have seen.
 func judge(t *testing.T, f fault, w *workload.Workload, log *record.Log, struck, promoted time.Duration) string {
 	failures, first := map[string]int{}, log.End
+	lastCommit := campaign.LastCommit(w, log, (struck+promoted)/2, nil)
 	for _, c := range log.Clients {
 		lost := 0
 		for n, a := range c.Attempts {
@@ -216,7 +223,8 @@ func judge(t *testing.T, f fault, w *workload.Workload, log *record.Log, struck,
 			}
 			inTransaction := w.Row(record.NewToken(c.ID, n), a.Due).InTransaction
 			kind := fmt.Sprint(a.Outcome, " with ", a.Code, map[bool]string{true: " in a transaction"}[inTransaction])
-			if failures[kind]++; failures[kind] == 1 && (f.planned || a.Code != record.CodeOf("08007") && a.Code != record.CodeOf("08006") && !inTransaction) {
+			misled := a.Code == record.CodeOf("57P01") && campaign.SawBefore(w, &c, n, nil) >= lastCommit
+			if failures[kind]++; f.planned || a.Code != record.CodeOf("08007") && a.Code != record.CodeOf("08006") && !inTransaction && !misled {
 				t.Errorf("a statement was %s: %+v", kind, a)
 			}
 			lost++

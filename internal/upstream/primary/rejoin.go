@@ -27,9 +27,10 @@ func (u *Upstream) noteStandbys(reports []Report) {
 	}
 }
 
-// hasFed reports whether a server was the primary's standby at the last check, and has run since before that.
+// hasFed reports whether a server has been seen to be the primary's standby, and has run since before the last check.
 func (h *history) hasFed(m Memory, r Report) bool {
-	return r.State == Standby && r.System == m.System && r.Born.Before(m.Alive) && h.senders.feed(m.slotOf(r), r.LSN)
+	follows := m.sighting(r.Run).Follows == h.of.Started || h.senders.feed(m.slotOf(r), r.LSN)
+	return follows && r.State == Standby && r.System == m.System && r.Born.Before(m.Alive)
 }
 
 const mostReceipts = 64

@@ -12,7 +12,7 @@ import (
 // has it, and a standby shows its primary_slot_name. A name would not do, since a standby's copy inherits that.
 
 const sendersSQL = `SELECT ` + backend.StandbySQL + `, s.slot_name, s.restart_lsn OPERATOR(pg_catalog.-) '0/0'
-FROM pg_catalog.pg_get_replication_slots() s WHERE s.active AND s.datoid IS NULL`
+FROM (SELECT) one LEFT JOIN pg_catalog.pg_get_replication_slots() s ON s.active AND s.datoid IS NULL`
 
 // sender is one of the primary's replication connections that has a slot.
 type sender struct {
@@ -30,8 +30,10 @@ type senders struct {
 func readSenders(ctx context.Context, c *backend.Conn) (s senders) {
 	rows, _ := c.QueryIfAllowed(ctx, sendersSQL)
 	for _, row := range rows {
-		flushed, _ := strconv.ParseUint(row[2], 10, 64)
-		s.awaited, s.all = row[0] == "t", append(s.all, sender{row[1], flushed})
+		if s.awaited = row[0] == "t"; row[1] != "" {
+			flushed, _ := strconv.ParseUint(row[2], 10, 64)
+			s.all = append(s.all, sender{row[1], flushed})
+		}
 	}
 	return s
 }

@@ -38,6 +38,7 @@ type Options struct {
 	RoundTrip   time.Duration     `help:"Round trip added to every connection to the database."`
 	StallEvery  int               `help:"Stall one flush in this many for 200 ms, and leave its rows out of the latency."`
 
+	FailsOver   bool          `kong:"-"` // the standby is listed, so that FailOver may be called
 	ProxyCores  int           `kong:"-"` // if not zero, the most processors for all proxies
 	ProxyLog    io.Writer     `kong:"-"` // nil means standard error
 	LongestLoad time.Duration `kong:"-"` // decides how much WAL is made ready
@@ -110,7 +111,7 @@ func (c *Cluster) startDatabase(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	if o.Standby {
-		if c.Standby, err = addStandby(ctx, c.Database, c.Layout.Load, o.Dir, o.LongestLoad); err != nil {
+		if c.Standby, err = addStandby(ctx, c.Database, c.Layout.Load, o); err != nil {
 			return err
 		}
 	}
@@ -118,6 +119,9 @@ func (c *Cluster) startDatabase(ctx context.Context, o Options) (err error) {
 		return fmt.Errorf("prepare WAL segments: %w", err)
 	}
 	c.Direct = c.Database.Addr
+	if o.FailsOver {
+		c.listStandby()
+	}
 	if !relayed {
 		return nil
 	}
@@ -134,7 +138,9 @@ func (c *Cluster) startProxies(ctx context.Context, o Options) (started []*Proxy
 	if err != nil {
 		return nil, err
 	}
-	upstream.Host = c.Direct
+	if !o.FailsOver {
+		upstream.Host = c.Direct
+	}
 	for i := range o.Proxies {
 		options := ProxyOptions{
 			Binary: o.Binary, Upstream: upstream.String(), MaxBackends: o.MaxBackends,

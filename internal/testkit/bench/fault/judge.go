@@ -74,7 +74,11 @@ func (e event) dismisses(f failure) bool {
 // attempts that a node turned away unrun, or that had their error before it was killed,
 // as failed. The audit then checks that they are not stored, and that such an error is their own.
 func judge(w *workload.Workload, log *record.Log, events []event, routes map[record.Token]route, passed map[record.Token]bool) *Result {
-	noteLastCommits(w, log, events, passed)
+	for i, e := range events {
+		if e.lost != 0 {
+			events[i].lastCommit = LastCommit(w, log, e.lost, passed)
+		}
+	}
 	result := newResult()
 	tallies := make([]Tally, len(events))
 	for _, c := range log.Clients {
@@ -94,7 +98,7 @@ func judge(w *workload.Workload, log *record.Log, events []event, routes map[rec
 			}
 			f := failure{Attempt: a, route: routes[token]}
 			f.passed = w.Row(token, a.Due).InTransaction || (a.Code != unknownOutcome && f.route == unsent && mayParse(w, &c, n))
-			f.saw = sawBefore(w, &c, n, passed)
+			f.saw = SawBefore(w, &c, n, passed)
 			f.late = a.Code == record.Code{} && f.route == unsent && followsError(w, &c, n)
 			if i := lastIndex(events, func(e event) bool { return e.explains(f) }); i >= 0 {
 				if events[i].storesNothing(f) {
@@ -161,11 +165,11 @@ func followsError(w *workload.Workload, c *record.Client, n int) bool {
 
 // isMerged reports whether a flush has committed attempt n.
 func isMerged(w *workload.Workload, c *record.Client, n int, passed map[record.Token]bool) bool {
-	return c.Attempts[n].Outcome == record.Acked && !passed[record.NewToken(c.ID, n)] && rowOf(w, c, n).Kind != workload.Select
+	return c.Attempts[n].Outcome == record.Acked && !passed[record.NewToken(c.ID, n)] && rowOf(w, c, n).Kind != workload.Select && !rowOf(w, c, n).InTransaction
 }
 
-// sawBefore returns failure.saw for attempt n.
-func sawBefore(w *workload.Workload, c *record.Client, n int, passed map[record.Token]bool) time.Duration {
+// SawBefore returns when the client had its last answer before attempt n, or 0 if that was a flush's commit. passed may be nil.
+func SawBefore(w *workload.Workload, c *record.Client, n int, passed map[record.Token]bool) time.Duration {
 	for i := n - 1; i >= firstOnConnection(c, n); i-- {
 		switch a := &c.Attempts[i]; {
 		case c.ReadBacks[i] != 0:
@@ -179,22 +183,17 @@ func sawBefore(w *workload.Workload, c *record.Client, n int, passed map[record.
 	return 0
 }
 
-// noteLastCommits fills in each event's lastCommit.
-func noteLastCommits(w *workload.Workload, log *record.Log, events []event, passed map[record.Token]bool) {
-	for i := range events {
-		e := &events[i]
-		if e.lost == 0 {
-			continue
-		}
-		for _, c := range log.Clients {
-			for n, a := range slices.Backward(c.Attempts) {
-				if a.Done < e.lost && isMerged(w, &c, n, passed) {
-					e.lastCommit = max(e.lastCommit, a.Sent)
-					break
-				}
+// LastCommit returns when the last merged row was sent that was confirmed before some time, or 0.
+func LastCommit(w *workload.Workload, log *record.Log, before time.Duration, passed map[record.Token]bool) (sent time.Duration) {
+	for _, c := range log.Clients {
+		for n, a := range slices.Backward(c.Attempts) {
+			if a.Done < before && isMerged(w, &c, n, passed) {
+				sent = max(sent, a.Sent)
+				break
 			}
 		}
 	}
+	return sent
 }
 
 func lastIndex[E any](list []E, match func(E) bool) int {

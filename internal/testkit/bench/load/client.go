@@ -145,6 +145,9 @@ func (c *client) loop(ctx context.Context) {
 			return
 		}
 		now := c.run.now()
+		if shed := c.run.config.Shed; shed > 0 && c.run.interval > 0 && now-c.next > shed {
+			c.next = now + rand.N(c.run.interval)
+		}
 		if now < c.next {
 			timer.Reset(c.next - now)
 			select {

@@ -31,6 +31,7 @@ type Config struct {
 	Ramp     time.Duration `help:"Time over which the clients begin, at random; keep it within the warm-up."`
 	Mode     string        `help:"Protocol messages for a statement, such as prepared, unnamed or simple; by default the workload's mix of drivers."`
 	Pipeline int           `default:"1" help:"Statements that a closed-loop client sends before it reads their replies."`
+	Shed     time.Duration `help:"At a fixed rate, a client that is this far behind drops what has fallen due, as a worker does that makes one row at a time. By default it sends all."`
 	Timeout  time.Duration `default:"30s" help:"How long a client waits for a reply or a connection."`
 
 	URL      string        `kong:"-"` // the database itself; clients take their login and TLS mode from it

@@ -67,6 +67,7 @@ func Open(ctx context.Context, o Options, log io.Writer) (*Bench, error) {
 		return b, nil
 	}
 	o.Cluster.LongestLoad = o.Timing.WarmUp + max(o.Timing.Duration, o.Step)
+	o.Cluster.FailsOver = o.Event == "failover"
 	c, err := cluster.Start(ctx, o.Cluster)
 	if err != nil {
 		return nil, err
@@ -104,7 +105,9 @@ func (b *Bench) String() string {
 
 func (b *Bench) probe(t Target) *probe.Probe {
 	p := &probe.Probe{URL: b.url, Metrics: t.Metrics}
-	if b.cluster != nil {
+	if b.options.Event == "failover" {
+		p.Postmaster = b.cluster.Standby.PID()
+	} else if b.cluster != nil {
 		p.Postmaster = b.cluster.Database.PID()
 	}
 	return p

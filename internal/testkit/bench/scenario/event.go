@@ -35,6 +35,9 @@ var events = map[string]func(context.Context, *Bench, *workload.Workload) error{
 	"stall-standby": func(ctx context.Context, b *Bench, _ *workload.Workload) error {
 		return stall(ctx, b.cluster.Standby.Signal)
 	},
+	"failover": func(ctx context.Context, b *Bench, _ *workload.Workload) error {
+		return b.cluster.FailOver(ctx)
+	},
 	"checkpoint": func(ctx context.Context, b *Bench, _ *workload.Workload) error {
 		return workload.Exec(ctx, b.url, "CHECKPOINT")
 	},

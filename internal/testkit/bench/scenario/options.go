@@ -38,7 +38,7 @@ type Options struct {
 	Timing   Timing          `embed:"" group:"Load"`
 	Cluster  cluster.Options `embed:"" group:"Local cluster"`
 	Disturb  string          `group:"Load" default:"none" enum:"none,index,attach,literals" help:"Beside the load, build an index or attach a partition each second, or send 200 upserts a second with varying literals: ${enum}."`
-	Event    string          `group:"Load" default:"none" enum:"none,kill,upgrade,restart,stall-node,stall-primary,stall-standby,checkpoint,migrate,analyze" help:"A quarter into the measured time, kill the first proxy, upgrade all, restart the database, stop a machine for 2 s, have the database make a checkpoint, or alter or analyze each table in turn: ${enum}."`
+	Event    string          `group:"Load" default:"none" enum:"none,kill,upgrade,restart,failover,stall-node,stall-primary,stall-standby,checkpoint,migrate,analyze" help:"A quarter into the measured time, kill the first proxy, upgrade all, restart the database, crash it and promote its standby, stop a machine for 2 s, have the database make a checkpoint, or alter or analyze each table in turn: ${enum}."`
 	Server   string          `group:"Local cluster" default:"8-cores" enum:"8-cores,2-cores,slow-commit,disk" help:"The kind of primary: ${enum}."`
 
 	Database  string   `group:"Given addresses" help:"URL of a database to use instead of a local cluster." placeholder:"URL"`
@@ -78,8 +78,10 @@ func (o *Options) check() error {
 		return errors.New("--proxy and --metrics need --database")
 	case o.Database == "" && len(o.PgBouncer) > 0 && o.Cluster.PGPort == 0:
 		return errors.New("--pgbouncer needs --pg-port or --database, so that the pooler can find the database")
-	case o.Event == "stall-standby" && !o.Cluster.Standby:
-		return errors.New("--event stall-standby needs --standby")
+	case (o.Event == "stall-standby" || o.Event == "failover") && !o.Cluster.Standby:
+		return fmt.Errorf("--event %s needs --standby", o.Event)
+	case o.Event == "failover" && (o.Ceiling || len(o.rates()) != 1 || o.Search > 0 || o.Cluster.RoundTrip > 0 || o.Cluster.StallEvery > 0):
+		return errors.New("--event failover needs --no-ceiling and a single measurement, with no --round-trip or --stall-every")
 	case o.Event == "kill" && o.Cluster.Proxies < 2:
 		return errors.New("--event kill needs two proxies or more")
 	case o.Database != "" && (o.Cluster.Standby || events[o.Event] != nil):
