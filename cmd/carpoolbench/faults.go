@@ -60,6 +60,7 @@ func (c *nodeLossCmd) Run(ctx context.Context) (err error) {
 	if c.Database != "" {
 		return c.measure(ctx, config, func() { fmt.Println("kill", c.Proxy[0], "now") })
 	}
+	c.LongestLoad = fault.LossEnd // or commits would stall for each new WAL segment
 	local, err := cluster.Start(ctx, c.Options)
 	if err != nil {
 		return err

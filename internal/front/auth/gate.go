@@ -28,6 +28,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	outage "github.com/pgcarpool/pgcarpool/internal/upstream/gate"
 	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -300,7 +301,9 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 func (a *attempt) fail(err error) {
 	outcome, level := "abandoned", slog.LevelInfo
 	if e, ok := errors.AsType[*wire.Error](err); ok {
-		outcome, level = "refused", slog.LevelWarn
+		if outcome, level = "refused", slog.LevelWarn; e.Message == outage.Unavailable().Message {
+			level = slog.LevelDebug // thousands of clients retry in an outage, and would bury its cause
+		}
 		if !e.Fatal() {
 			e = e.WithSeverity("FATAL")
 		}

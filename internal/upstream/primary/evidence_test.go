@@ -13,7 +13,7 @@ func TestClientsStayOnlyOnEvidence(t *testing.T) {
 	const preceding, latest Moment = 7, 8
 	alive, old := time.Now(), Run{Place{"a", "1", 1}, "old"}
 	first, second := commitSeal{"10", "1000"}, commitSeal{"20", "2000"}
-	fed := senders{true, []sender{{"slot_b", 190}}}
+	fed := senders{all: []sender{{"slot_b", 190}}}
 	follower := Sighting{Standby: true, Follows: old.Started}
 	server := func(address string, timeline, lsn uint64, age time.Duration, s seals) answer {
 		return answer{Report: Report{Run: Run{Place{address, "1", timeline}, "new"}, Born: alive.Add(-age), Resumed: Resumption{Position: Position{LSN: lsn}}}, seals: s}

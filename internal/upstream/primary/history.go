@@ -32,6 +32,7 @@ type history struct {
 	of        Run
 	senders   senders   // at the latest check
 	flushed   uint64    // likewise
+	attached  time.Time // when the senders last changed
 	received  receipts  // see noteStandbys
 	recovered time.Time // when awaitStandby began
 	rewinds   uint64    // how many primaries have lacked what a check had seen
@@ -191,6 +192,9 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if h := &u.history; q.err == nil && c.Generation == u.Generation() && moment > h.latest.before {
+		if senders.pids != h.senders.pids {
+			h.attached = began
+		}
 		u.memory.Alive, h.received, h.senders = began, nil, senders
 		h.advance(&u.memory.Position, now, row[2] == "t" && row[3] != h.snapshot)
 		h.pass(milestone{end, now.XID, moment, seal, now.LSN}, row[3])

@@ -16,6 +16,18 @@ const seekLimit = time.Second
 // chooses reports whether this process has a primary, and others to compare it with.
 func (u *Upstream) chooses() bool { return u.Generation() > 0 && !u.Config().Standby && !u.Follows() }
 
+// newcomerTime is for how long a replication connection is new.
+const newcomerTime = 3 * time.Second
+
+// mayBeNewcomer reports whether the primary has a new replication connection, and a host has yet to be seen to follow it.
+// That takes two sightings, and until then a failover to the host needs the operator.
+func (u *Upstream) mayBeNewcomer(address string) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	h, seen := &u.history, u.memory.Others[address]
+	return h.senders.pids != "{}" && time.Since(h.attached) < newcomerTime && (seen.Follows != u.memory.Started || seen.At.Before(h.attached))
+}
+
 // scout asks one other host while the primary is in use. Where it matters, works checks the primary once that host has answered.
 // It chooses nothing: a rival fails the next check, and the outage that follows calls the roll.
 func (u *Upstream) scout(ctx context.Context, address string, paused bool, works func() bool) {

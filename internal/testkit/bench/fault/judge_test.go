@@ -114,7 +114,7 @@ func TestMeasureLoss(t *testing.T) {
 	on := func(node uint8, attempts ...record.Attempt) record.Client {
 		return record.Client{Connects: []record.Connect{{Node: node}}, Attempts: attempts}
 	}
-	loss, err := measureLoss(&record.Log{End: lossEnd, Clients: []record.Client{
+	loss, err := measureLoss(&record.Log{End: LossEnd, Clients: []record.Client{
 		on(0, at(0, record.Uncertain, kill+ms), at(1, record.Acked, kill+300*ms)),
 		on(0, at(0, record.Uncertain, kill+ms)),
 		on(1, at(1, record.Uncertain, kill+ms)),

@@ -16,7 +16,8 @@ import (
 const (
 	lossWarmUp = 3 * time.Second
 	lossAt     = 8 * time.Second
-	lossEnd    = 20 * time.Second
+	// LossEnd is how long the load runs.
+	LossEnd    = 20 * time.Second
 	lossWindow = 500 * time.Millisecond
 	tailLimit  = 25 * time.Millisecond
 )
@@ -49,7 +50,7 @@ func LoseNode(ctx context.Context, config load.Config, clients int, kill func())
 	if err := w.Create(ctx, config.URL); err != nil {
 		return nil, err
 	}
-	config.Duration = lossEnd
+	config.Duration = LossEnd
 	run, err := load.Start(ctx, w, config)
 	if err != nil {
 		return nil, err
