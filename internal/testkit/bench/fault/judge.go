@@ -75,9 +75,7 @@ func (e event) dismisses(f failure) bool {
 // as failed. The audit then checks that they are not stored, and that such an error is their own.
 func judge(w *workload.Workload, log *record.Log, events []event, routes map[record.Token]route, passed map[record.Token]bool) *Result {
 	for i, e := range events {
-		if e.lost != 0 {
-			events[i].lastCommit = LastCommit(w, log, e.lost, passed)
-		}
+		events[i].lastCommit = LastCommit(w, log, e.lost, passed)
 	}
 	result := newResult()
 	tallies := make([]Tally, len(events))
@@ -185,6 +183,9 @@ func SawBefore(w *workload.Workload, c *record.Client, n int, passed map[record.
 
 // LastCommit returns when the last merged row was sent that was confirmed before some time, or 0.
 func LastCommit(w *workload.Workload, log *record.Log, before time.Duration, passed map[record.Token]bool) (sent time.Duration) {
+	if before == 0 {
+		return 0
+	}
 	for _, c := range log.Clients {
 		for n, a := range slices.Backward(c.Attempts) {
 			if a.Done < before && isMerged(w, &c, n, passed) {
