@@ -15,13 +15,22 @@ A request follows some 25 pointers through its connection, TLS, session, stateme
 
 ## The design
 
-When the dock has served a client, it lists the addresses that the next turn will need: those of a request, or those of a reply. It prefetches that list one client ahead. A row carries such a list for its flush.
+When the dock has served a client, it lists the memory that the next turn will need: that of a request, or that of a reply. Before it serves eight clients, it reads one byte of each line in their lists. A flush does the same for its rows.
 
-| Option | Verdict |
+Three nodes ran at once, on the same two cores and under one load of reference rows, with 300 clients each. So the machine's drift hit all alike. A cell has the node's µs for a row, in two runs, and then the part outside the kernel.
+
+| Design | Without TLS | With TLS |
+|---|---|---|
+| None | 47.1, 52.5; 27.4, 30.6 | 57.6, 55.7; 34.9, 33.9 |
+| **Plain loads in Go** | 45.8, 51.6; 25.8, 27.9 | 54.6, 52.4; 32.7, 31.0 |
+| The processor's prefetch instruction, and the ciphers' memory too ([patch](prefetch-instruction.patch)) | 44.0, 48.0; 23.3, 24.8 | 53.6, 47.2; 29.8, 29.1 |
+
+The instruction gains twice as much, since nothing waits for it: it spent 1.5 to 2.4 µs on a row's 200 lines, where loads spend 3.0 to 3.8. **It was left out,** because it needs assembly, and the system is to be written in Go.
+That design also found the ciphers by reflection on `crypto/tls`'s private fields. Without that, four or five misses stay in each TLS row.
+
+We had expected plain loads to do nearly as well, and the whole to save 15 µs. But much of the flat profile is cold code, not cold data.
+
+| Not built | Why |
 |---|---|
-| Read a byte of each line of four structs ([earlier](node-cpu.md#a-merged-row)) | 4%. It missed the buffers and TLS, and its reads raced |
-| **A list of addresses, and the processor's prefetch instruction** | It cannot fault or race, so a stale list costs only time. It needs a few lines of assembly for each architecture |
-| One allocation for all of a client | By the table, neighbouring lines still take 70 ns each. Not built |
-| Huge pages | A sixth of each miss, by the table. Not built |
-
-`crypto/tls` does not export its ciphers, so their addresses are found by reflection, once. A test fails if a new Go moves them.
+| One allocation for all of a client | By the first table, neighbouring lines still take 70 ns each |
+| Huge pages | They save a sixth of each miss |

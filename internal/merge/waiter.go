@@ -3,8 +3,6 @@ package merge
 import (
 	"sync/atomic"
 	"time"
-
-	"github.com/pgcarpool/pgcarpool/internal/prefetch"
 )
 
 // A waiting client's socket is looked at after firstLook, and then ever less often, up to maxLook.
@@ -34,7 +32,6 @@ type waiter struct {
 // bell wakes a client, which then looks for the reason. It may find none.
 type bell struct {
 	session Session
-	kicked  prefetch.Span // its first memory
 	rung    chan struct{}
 }
 
@@ -49,7 +46,7 @@ func (b *bell) ring() {
 }
 
 func (w *waiter) init(e *Engine, s Session) {
-	w.engine, w.bell = e, bell{session: s, kicked: prefetch.Start(s), rung: make(chan struct{}, 1)}
+	w.engine, w.bell = e, bell{session: s, rung: make(chan struct{}, 1)}
 	w.timer = time.AfterFunc(time.Hour, w.bell.ring)
 	w.timer.Stop()
 }

@@ -1,6 +1,7 @@
 package dock
 
 import (
+	"crypto/tls"
 	"io"
 	"net"
 	"sync"
@@ -26,7 +27,7 @@ type stream interface {
 // Conn is a TCP connection that can be docked. One goroutine owns it, and alone may call Read, Write and Stay.
 // Closing it or setting a deadline ends a stay.
 type Conn struct {
-	dock          *Dock // the first three are all that a Kick needs
+	dock          *Dock
 	state         atomic.Int32
 	near          bool // its peer is on loopback, which has no queue to overflow
 	local, remote net.Addr
@@ -44,8 +45,8 @@ type Conn struct {
 	heard    time.Duration // when the dock last had an event of it
 	worker   Worker
 	unsent   []byte
-	input    prefetch.Span // where the last read would have gone
-	layer    prefetch.TLS  // if there is one
+	tls      *tls.Conn     // over it, or nil
+	input    prefetch.Span // where that reads to
 	needs    prefetch.List // the worker's next call
 	left     chan any      // ends the stay, with the worker's panic if it had one
 }

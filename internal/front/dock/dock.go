@@ -73,7 +73,9 @@ func (d *Dock) watch() {
 		ready = ready[:0]
 		d.mu.Lock()
 		for _, e := range events {
-			prefetch.Load(prefetch.Of(d.berths[e.fd]))
+			if c := d.berths[e.fd]; c != nil {
+				prefetch.Load(prefetch.Of(&c.state), prefetch.Of(&c.heard))
+			}
 		}
 		for _, e := range events {
 			// An event may be left from a descriptor's last owner. That only costs the new one a look.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -43,9 +44,7 @@ type Worker interface {
 //
 // Where c cannot be docked, as when descriptors are short, Stay returns at once. Its error is that of a Write.
 func (c *Conn) Stay(w Worker, through net.Conn) error {
-	if layer, ok := through.(*tls.Conn); ok && c.layer == (prefetch.TLS{}) {
-		c.layer = prefetch.OfTLS(layer)
-	}
+	c.tls, _ = through.(*tls.Conn)
 	if !c.enter(w) {
 		return nil
 	}
@@ -91,6 +90,8 @@ func (c *Conn) leave() {
 	c.dock.remove(c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.needs.Clear()
+	c.tls, c.input = nil, prefetch.Span{}
 	c.worker = nil // it is the whole session, and stopped timers and reused lists of rows may point to c long after that has ended
 	c.stream = os.NewFile(uintptr(c.fd), "client")
 	if c.io = socket.NewStream(c.stream); c.closed {
@@ -134,19 +135,18 @@ func (c *Conn) mark() int32 {
 	}
 }
 
-// serveAll serves connections whose turn it has. While it serves one, the memory of the next is on its way.
+// serveAll serves connections whose turn it has. It loads the memory of a few at a time, so that their cache misses overlap.
 func serveAll(conns []*Conn) {
-	for _, c := range conns {
-		prefetch.Load(prefetch.Of(c))
-	}
-	for i, c := range conns {
-		if i == 0 {
+	for few := range slices.Chunk(conns, shift) {
+		for _, c := range few {
+			prefetch.Load(prefetch.Of(c))
+		}
+		for _, c := range few {
 			c.needs.Load()
 		}
-		if i+1 < len(conns) {
-			conns[i+1].needs.Load()
+		for _, c := range few {
+			c.serve()
 		}
-		c.serve()
 	}
 }
 
@@ -174,16 +174,18 @@ func (c *Conn) serve() {
 
 func (c *Conn) noteNeeds() {
 	c.needs.Clear()
-	if c.needs.Add(c.layer.Both[:]...); c.worker.Footprint(&c.needs) {
-		c.needs.Add(c.input, c.layer.Read[0], c.layer.Read[1])
-	} else {
-		c.needs.Add(c.layer.Write[:]...)
+	if c.worker.Footprint(&c.needs) && c.tls != nil {
+		c.needs.Add(c.input)
 	}
+	c.needs.Add(prefetch.Of(c.tls))
 }
 
 // readDocked asks the kernel only if there may be input: a read that does not fill p has taken all.
 func (c *Conn) readDocked(p []byte) (int, error) {
-	if c.input = prefetch.Slice(p); len(p) > maxRead {
+	if c.tls != nil {
+		c.input = prefetch.Slice(p)
+	}
+	if len(p) > maxRead {
 		c.evicted.Store(true)
 	}
 	if c.evicted.Load() || !c.readable.Load() {

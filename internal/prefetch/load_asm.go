@@ -1,6 +1,0 @@
-//go:build amd64 || arm64
-
-package prefetch
-
-//go:noescape
-func load(spans *Span, n int)
