@@ -31,6 +31,10 @@ const (
 	// Lending begins with so many dials within a time, and ends when it has not been used for a while.
 	dialsToLend, dialsWithin = 3, 5 * time.Second
 	lendsFor                 = 30 * time.Second
+
+	// Where the sets outnumber the backends, it also begins once a request has waited so long for its set's turn.
+	// Among many nodes turns last for seconds, so the dials would come too seldom.
+	longestWait = 50 * time.Millisecond
 )
 
 // Scarce reports whether the node has too few backends for all sets of parameters.
@@ -94,7 +98,7 @@ func (a *Account) tendLending(now time.Time) {
 	l.scarce.Store(len(a.byStartup) > 1 && a.all.startups*backendsForEachSet > a.all.ledger.Limit(ledger.Session) && !a.group.Limited())
 	for _, of := range []ledger.Loan{ledger.LoneLoan, ledger.LongerLoan} {
 		d := l.of(of)
-		if d.used.Swap(false) {
+		if d.used.Swap(false) || l.outnumbered.Load() && (of == ledger.LoneLoan || a.group.AwaitsTurn(of, now) > longestWait) {
 			d.until = now.Add(lendsFor)
 		}
 		if d.active.Store(l.Scarce() && now.Before(d.until)); d.active.Load() {
