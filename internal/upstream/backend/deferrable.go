@@ -1,7 +1,5 @@
 package backend
 
-import "github.com/pgcarpool/pgcarpool/internal/pg/wire"
-
 // A transaction that is serializable, read-only and deferrable waits for all serializable writers to end. A role's
 // defaults may ask for that, or for a serializable one on a standby, which refuses it. No query of the proxy's own needs that level.
 
@@ -16,13 +14,19 @@ func (c *Conn) MayDefer() bool {
 	return c.Param(ReadOnlyDefault) == "on" || c.Param("in_hot_standby") == "on"
 }
 
-// discardAll runs DISCARD ALL, which must be alone in its transaction. So the default is lowered, until that resets it.
-func (c *Conn) discardAll() (err error) {
+// discarding returns the scripts for DISCARD ALL, which must be alone in its transaction. So the default is lowered, until that resets it.
+func (c *Conn) discarding() []string {
 	if c.MayDefer() {
-		_, err = c.insist(wire.AppendQuery(nil, "SET default_transaction_isolation = 'read committed'"))
+		return []string{"SET default_transaction_isolation = 'read committed'", "DISCARD ALL"}
 	}
-	if err == nil {
-		_, err = c.insist(wire.AppendQuery(nil, "DISCARD ALL"))
+	return []string{"DISCARD ALL"}
+}
+
+func (c *Conn) discardAll() error {
+	for _, sql := range c.discarding() {
+		if _, err := c.script(sql); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }

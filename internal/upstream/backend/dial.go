@@ -88,7 +88,7 @@ func (d *Dialer) dialRoute(ctx context.Context, t *target, h host, login Login, 
 			if err := c.logIn(t, login, startup); err != nil {
 				return err
 			}
-			if err := c.inspect(kind == Internal, login.KeepsState); err != nil {
+			if err := d.inspect(c, login, kind); err != nil {
 				return err
 			}
 			_, c.blind = c.Defaults.set.Overlay(settings.WholeStartup(startup).Settings()).Get(settingReadOnly)

@@ -18,6 +18,9 @@ type Dialer struct {
 	refuge   atomic.Pointer[string] // the last that was used
 	commits  commitNews
 
+	lastQuestion string      // see AskAtLogin
+	metDefaults  atomic.Bool // the latest login of a client's role had some
+
 	ownRefused atomic.Pointer[func(Secret)] // see OnOwnRefusal
 
 	mu         sync.Mutex

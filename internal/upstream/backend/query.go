@@ -76,8 +76,6 @@ func (c *Conn) Insist(ctx context.Context, sql string) (rows [][]string, err err
 	return rows, err
 }
 
-func (c *Conn) script(sql string) ([][]string, error) { return c.insist(wire.AppendQuery(nil, sql)) }
-
 // appendRun appends one execution of the unnamed statement.
 func appendRun(dst []byte, values ...[]byte) []byte {
 	bind := wire.Bind{Params: values}
@@ -85,6 +83,7 @@ func appendRun(dst []byte, values ...[]byte) []byte {
 }
 
 func (c *Conn) roundTrip(request []byte) ([][]string, error) {
+	c.answers = nil
 	if err := c.Write(request); err != nil {
 		return nil, err
 	}

@@ -75,8 +75,8 @@ SET LOCAL enable_seqscan = off; SET LOCAL enable_indexscan = off; SET LOCAL enab
 	ownRows  = "FROM pg_db_role_setting WHERE setdatabase IN (0, '$database') AND setrole IN (0, '$role')"
 	itsIndex = "'pg_db_role_setting_databaseid_rol_index'::regclass"
 
-	// countsSQL first tells whether the index has never had an entry.
-	countsSQL = byBitmap + `SELECT pg_relation_size(i) = current_setting('block_size')::int4, current_setting('track_counts'),
+	// CountsSQL follows each login. It first tells whether the index has never had an entry.
+	CountsSQL = byBitmap + `SELECT pg_relation_size(i) = current_setting('block_size')::int4, current_setting('track_counts'),
 pg_stat_get_numscans(i), pg_stat_get_tuples_fetched(i), pg_stat_get_xact_tuples_fetched(i) FROM (SELECT ` + itsIndex + `) x (i)`
 	liveRowsSQL = byBitmap + "SELECT (SELECT count(*) " + ownRows + "), " + backend.RoleHashSQL + " FROM (SELECT '$role'::oid) r (objid)"
 	entriesSQL  = byBitmap + "EXPLAIN (ANALYZE, COSTS OFF, TIMING OFF, SUMMARY OFF) SELECT " + ownRows
@@ -93,7 +93,7 @@ func forLogin(conn *backend.Conn, sql string) string {
 
 // count is the first proof.
 func (w Watch) count(ctx context.Context, conn *backend.Conn) (proved bool, err error) {
-	counts, err := readIfAllowed(ctx, conn, countsSQL)
+	counts, err := readIfAllowed(ctx, conn, CountsSQL)
 	after := w.before
 	if len(counts) > 0 {
 		row := counts[0]

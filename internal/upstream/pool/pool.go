@@ -98,6 +98,7 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	p.monitor = primary.NewMonitor(upstream, monitored{p}, log)
 	p.line.waiting = make(chan *question, mostUnanswered)
 	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.QueryOften, &p.reloads, log
+	upstream.AskAtLogin(logins.CountsSQL)
 	p.passing.Snapshots.With = p.withSnapshotter
 	p.profiles = logins.NewProfiles(config.LoginCache, &p.reloads, p.lookUpAs)
 	p.Configuration = logins.NewConfiguration(&p.reloads, func(exchange func(context.Context, *backend.Conn) error) error { return p.WithOwn(p.ctx, exchange) }, p.withOwnElsewhere)
