@@ -39,6 +39,9 @@ const (
 	// PrepareAtOnce is Prepare, but gives a kept place back if it would have to wait for a lock. So it may have any.
 	PrepareAtOnce
 
+	// Convoy runs many clients' reads, so it does not wait behind each of their transactions.
+	Convoy
+
 	// AwaitReplay is a flush whose commit waits for a standby's replay.
 	AwaitReplay
 
