@@ -48,7 +48,7 @@ func (l *Ledger) spare(s *Slot, now time.Time) bool {
 		return idle > unusedFor
 	case s.kind == backend.Internal:
 		return idle > unusedFor && !s.IsLast() && !s.standsIn() && !s.keepsForMany()
-	case l.exceedsShare(s.group): // another node may need the place
+	case s.stopgap, l.exceedsShare(s.group): // another node may need the place
 		return s.hasTwin()
 	default:
 		return idle > l.config.IdleTimeout && s.hasTwin()

@@ -98,6 +98,8 @@ func (l *Ledger) release(s *Slot, clean bool) {
 	}
 	if s.kind == backend.General {
 		s.group.returned = l.now
+	} else if s.queue.class == Flush {
+		l.flushed = l.now
 	}
 	if s.cold {
 		s.warmed = l.now

@@ -24,6 +24,8 @@ func (l *Ledger) pacesGrowth(r *Request, now time.Time) bool {
 	unpaced := r.Fresh || q.pins || !q.kind.ServesClients() || q.finishesPrepared()
 	k := q.kin(now)
 	switch {
+	case !unpaced && !q.waits() && l.sitsOutStall(q, now):
+		return true
 	case q.class != Flush && k.lasting && now.Sub(q.group.returned) >= warmAfter:
 		// None comes back, so they wait for a lock, their clients or long queries, and must hold up nobody else.
 		return !unpaced && k.dials >= coldAtOnce+k.cold+k.warm-k.dials

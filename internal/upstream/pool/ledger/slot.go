@@ -63,6 +63,7 @@ type Slot struct {
 	cold     bool      // its first lease has not ended
 	client   uint32    // of its current or last lease; see Request
 	keeper   bool      // it had a look-up's plans when it last came back
+	stopgap  bool      // it was opened in a stall
 	spent    bool      // it serves no further lease, as when its defaults are in doubt
 
 	// Only move and its callers change these, between two calls of tally.
