@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -14,7 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
-	"github.com/pgcarpool/pgcarpool/internal/socket"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/transport"
 )
 
 const (
@@ -24,31 +23,28 @@ const (
 
 // connect opens a socket to h, and encrypts it if h says so.
 func connect(ctx context.Context, of *atomic.Pointer[target], h host, directTLS bool, silence time.Duration) (*Conn, error) {
-	var dialer net.Dialer
-	dialled, err := dialer.DialContext(ctx, h.network, h.address)
+	raw, err := transport.Dial(ctx, h.network, h.address)
 	if err != nil {
 		return nil, err
 	}
-	stream := socket.NewStream(dialled.(link))
-	raw := quick{dialled.(link), &inlet{socket: stream}, stream}
 	c := &Conn{channel: channel{stream: raw, raw: raw, host: h, target: of, directTLS: directTLS}}
 	c.Address = h.address
-	if c.probe, err = newProbe(c.raw); err == nil {
-		err = c.setSilence(silence, General)
-	}
-	if tcp, ok := dialled.(*net.TCPConn); ok && err == nil {
-		err = tcp.SetLinger(0) // or a killed node's kernel would go on resending a commit; see journal/orphans.md
-	}
-	if err == nil && h.tls != nil {
+	if err = c.setSilence(silence, General); err == nil && h.tls != nil {
 		err = c.within(ctx, c.encrypt)
 	}
 	if err != nil {
 		c.Close()
 		return nil, err
 	}
-	c.tail = &tail{stream: c.stream}
+	c.tail = transport.NewTail(c.stream)
 	c.R = wire.NewReader(c.tail, readBuffer, maxMessage)
 	return c, nil
+}
+
+// setSilence sets how long the server may leave packets unacknowledged.
+func (c *Conn) setSilence(silence time.Duration, kind Kind) error {
+	c.silence = silence
+	return c.raw.KeepAlive(silence, kind == Own) // a check whose query was acknowledged has nothing to resend
 }
 
 func (c *Conn) encrypt() error {

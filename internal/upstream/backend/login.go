@@ -14,6 +14,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/transport"
 )
 
 // A backend that is running or waiting for a lock looks at its socket only by this timer.
@@ -22,7 +23,7 @@ var socketCheck = map[string]string{settings.ConnectionCheck: "1s"}
 // startupParams returns those of any backend. They are what RESET returns to, so no client undoes them by accident.
 func startupParams(t *target, login Login, further settings.Set, silence time.Duration) map[string]string {
 	params := maps.Collect(further.All())
-	maps.Copy(params, silenceParams(silence))
+	maps.Copy(params, transport.SilenceParams(silence))
 	maps.Copy(params, socketCheck)
 	if t.standby { // a backend tells of a promotion only after its next statement
 		params[settingReadOnly] = "on"

@@ -122,7 +122,7 @@ func (r readable) sql() string {
 
 // Stamps reads stamps. It is safe for concurrent use.
 type Stamps struct {
-	Query   func(ctx context.Context, sql string, args ...string) ([][]string, error) // as the proxy's own user
+	Query   OwnQuery
 	Reloads *Reloads
 	Log     *slog.Logger
 

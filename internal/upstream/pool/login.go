@@ -58,6 +58,11 @@ func (p *Pool) Verify(ctx context.Context, login backend.Login, before logins.St
 	return admission, err
 }
 
+// HasIdentRule is login.HasIdentRule.
+func (p *Pool) HasIdentRule(ctx context.Context, login backend.Login, kind backend.Replication) (bool, error) {
+	return logins.HasIdentRule(ctx, p.QueryOwn, login, kind)
+}
+
 func (p *Pool) unused(login backend.Login) bool {
 	return locked(p, func() bool { return p.account(login).Count() == 0 })
 }

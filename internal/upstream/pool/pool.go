@@ -23,6 +23,7 @@ import (
 	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/questions"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
 )
 
@@ -36,7 +37,7 @@ type Pool struct {
 	monitor    *primary.Monitor
 	node       *share.Node
 	reloads    logins.Reloads
-	line       ownLine
+	line       *questions.Line
 	stamps     logins.Stamps
 	passing    logins.Passing
 	profiles   *logins.Profiles
@@ -96,7 +97,7 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	p.accounts = logins.NewAccounts(p.ledger, logins.Effects{Step: p.step, Later: p.later, Vet: p.vetSoon}, log)
 	upstream.SetAudience(p.audience)
 	p.monitor = primary.NewMonitor(upstream, monitored{p}, log)
-	p.line.waiting = make(chan *question, mostUnanswered)
+	p.line = p.newLine()
 	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.QueryOften, &p.reloads, log
 	upstream.AskAtLogin(logins.CountsSQL)
 	p.passing.Snapshots.With = p.withSnapshotter

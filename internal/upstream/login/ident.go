@@ -1,4 +1,4 @@
-package pool
+package login
 
 import (
 	"context"
@@ -19,14 +19,11 @@ const identSQL = `WITH rule AS (SELECT line_number, auth_method,
 FROM pg_hba_file_rules())
 SELECT 1 FROM rule r WHERE auth_method = 'ident' AND fits IS NOT FALSE AND NOT EXISTS (SELECT FROM rule WHERE fits AND line_number < r.line_number)`
 
+// OwnQuery runs a query as the proxy's own user.
+type OwnQuery func(ctx context.Context, sql string, args ...string) ([][]string, error)
+
 // HasIdentRule reports whether pg_hba.conf is known to have a line that may admit a login by ident.
-func (p *Pool) HasIdentRule(ctx context.Context, login backend.Login, kind backend.Replication) (bool, error) {
-	return hasIdentRule(ctx, p.QueryOwn, login, kind)
-}
-
-type ownQuery func(ctx context.Context, sql string, args ...string) ([][]string, error)
-
-func hasIdentRule(ctx context.Context, query ownQuery, login backend.Login, kind backend.Replication) (bool, error) {
+func HasIdentRule(ctx context.Context, query OwnQuery, login backend.Login, kind backend.Replication) (bool, error) {
 	rows, err := query(ctx, `SELECT 1 WHERE has_function_privilege('pg_hba_file_rules()', 'EXECUTE')`)
 	if len(rows) > 0 {
 		rows, err = query(ctx, identSQL, login.Database, login.User, strconv.FormatBool(kind == backend.Physical))

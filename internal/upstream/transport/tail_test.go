@@ -1,4 +1,4 @@
-package backend
+package transport
 
 import (
 	"bytes"
@@ -22,11 +22,11 @@ func TestOnlyAFatalErrorThatIsNoTerminationCountsAsExpiry(t *testing.T) {
 	} {
 		sent := slices.Concat(forged, wire.AppendEmpty(nil, '1'), forged, c.last)
 		for read := range sent {
-			conn := &Conn{channel: channel{tail: &tail{stream: iotest.HalfReader(bytes.NewReader(sent))}}}
-			first, _ := io.ReadAll(iotest.OneByteReader(io.LimitReader(conn.tail, int64(read))))
-			<-conn.ReadToEnd()
-			expired := conn.Expired()
-			if rest, _ := io.ReadAll(conn.tail); expired != c.want || !bytes.Equal(slices.Concat(first, rest), sent) {
+			tail := NewTail(iotest.HalfReader(bytes.NewReader(sent)))
+			first, _ := io.ReadAll(iotest.OneByteReader(io.LimitReader(tail, int64(read))))
+			<-tail.ReadToEnd()
+			expired := tail.Expired()
+			if rest, _ := io.ReadAll(tail); expired != c.want || !bytes.Equal(slices.Concat(first, rest), sent) {
 				t.Fatalf("%s, after %d bytes: expired is %t, and the rest is %q", name, read, expired, rest)
 			}
 		}

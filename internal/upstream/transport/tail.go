@@ -1,21 +1,19 @@
-package backend
+package transport
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
-// tail passes the server's messages on, and notes whether one says that the session is ending by no administrator's act.
+// Tail passes the server's messages on, and notes whether one says that the session is ending by no administrator's act.
 // It follows their bounds, so that no data can pass for such a message.
-type tail struct {
+type Tail struct {
 	mu     sync.Mutex
 	stream io.Reader
 	ahead  []byte // read from the stream, and not yet by the user
@@ -26,15 +24,18 @@ type tail struct {
 	drained   chan struct{}
 	expired   atomic.Bool
 	parted    atomic.Bool // the latest message is one with which a process ends
-	dismissed atomic.Bool // see Dismiss
+	Dismissed atomic.Bool // it has been told that no more is coming
 }
+
+// NewTail returns one for a stream. Any goroutine may call its methods, but only one Read.
+func NewTail(stream io.Reader) *Tail { return &Tail{stream: stream} }
 
 const (
 	headerSize = 5
 	errorHead  = 128 // holds the severity in any language, and the code
 )
 
-func (t *tail) Read(p []byte) (int, error) {
+func (t *Tail) Read(p []byte) (int, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.ahead) > 0 {
@@ -43,13 +44,13 @@ func (t *tail) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	n, err := t.stream.Read(p)
-	if t.scan(p[:n]); errors.Is(err, io.EOF) && t.dismissed.Load() {
+	if t.scan(p[:n]); errors.Is(err, io.EOF) && t.Dismissed.Load() {
 		t.parted.Store(true)
 	}
 	return n, err
 }
 
-func (t *tail) scan(p []byte) {
+func (t *Tail) scan(p []byte) {
 	for len(p) > 0 {
 		if missing := headerSize - len(t.head); missing > 0 {
 			n := min(missing, len(p))
@@ -75,11 +76,9 @@ func (t *tail) scan(p []byte) {
 	}
 }
 
-// ReadToEnd starts to read, ahead of c's user, all that a process which has ended had sent. The channel is closed when that is done.
-func (c *Conn) ReadToEnd() <-chan struct{} {
-	t := c.tail
+// ReadToEnd starts to read, ahead of the user, all that a process which has ended had sent. The channel is closed when that is done.
+func (t *Tail) ReadToEnd() <-chan struct{} {
 	t.drain.Do(func() {
-		c.broken.Store(true)
 		t.drained = make(chan struct{})
 		go func() {
 			defer close(t.drained)
@@ -92,33 +91,8 @@ func (c *Conn) ReadToEnd() <-chan struct{} {
 	return t.drained
 }
 
-// Expired reports whether the server has given a reason for the backend's end, such as a timeout, that is no termination.
-// Any goroutine may call it.
-func (c *Conn) Expired() bool { return c.tail.expired.Load() }
+// Expired reports whether the server has given a reason for the session's end, such as a timeout, that is no termination.
+func (t *Tail) Expired() bool { return t.expired.Load() }
 
-// Afterlife returns how long c's process may work on once its link is lost: until the server has noticed that, unless it has said that it ends.
-func (c *Conn) Afterlife() time.Duration {
-	if c.tail.parted.Load() {
-		return 0
-	}
-	return c.silence + exitWait
-}
-
-// Drop closes c, and waits until a busy process has had time to notice. That ends it in a way that no handler can catch.
-func (c *Conn) Drop() {
-	c.Close()
-	time.Sleep(exitWait)
-}
-
-// Dismiss ends c's process without a login: it cancels its statement, tells it that no more is coming, and closes c after its limit
-// on silence. If c's user sees the process end meanwhile, it has no Afterlife. It may be called from any goroutine.
-func (c *Conn) Dismiss(ctx context.Context) {
-	ctx, stop := context.WithTimeout(ctx, exitWait)
-	defer stop()
-	_ = c.Cancel(ctx)            // a busy process may end with unread input, and the reset that follows could be anybody's
-	c.tail.dismissed.Store(true) // first, since its user may see the effect at once
-	if c.raw.CloseWrite() != nil {
-		c.tail.dismissed.Store(false)
-	}
-	time.AfterFunc(c.silence, c.Close)
-}
+// Parted reports whether the process has said that it ends, or has ended on being Dismissed.
+func (t *Tail) Parted() bool { return t.parted.Load() }

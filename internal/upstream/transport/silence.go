@@ -1,4 +1,4 @@
-package backend
+package transport
 
 import (
 	"net"
@@ -14,8 +14,8 @@ func keepaliveSeconds(silence time.Duration) int {
 	return max(1, int(silence/time.Second)/(keepaliveProbes+1))
 }
 
-// silenceParams make the server end a backend when this node is cut off or gone.
-func silenceParams(silence time.Duration) map[string]string {
+// SilenceParams make the server end a backend when this node is cut off or gone.
+func SilenceParams(silence time.Duration) map[string]string {
 	interval := strconv.Itoa(keepaliveSeconds(silence))
 	return map[string]string{
 		"tcp_keepalives_idle":     interval,
@@ -25,16 +25,15 @@ func silenceParams(silence time.Duration) map[string]string {
 	}
 }
 
-// setSilence sets how long the server may leave packets unacknowledged.
-func (c *Conn) setSilence(silence time.Duration, kind Kind) error {
-	c.silence = silence
-	tcp, ok := c.raw.link.(*net.TCPConn)
+// KeepAlive spreads keepalives over the allowed silence. eager sends the first after a second.
+func (s *Socket) KeepAlive(silence time.Duration, eager bool) error {
+	tcp, ok := s.link.(*net.TCPConn)
 	if !ok {
 		return nil
 	}
 	interval := time.Duration(keepaliveSeconds(silence)) * time.Second
 	config := net.KeepAliveConfig{Enable: true, Idle: interval, Interval: interval, Count: keepaliveProbes}
-	if kind == Own { // a check whose query was acknowledged has nothing to resend
+	if eager {
 		config.Idle, config.Count = time.Second, keepaliveProbes+1
 	}
 	return tcp.SetKeepAliveConfig(config)
@@ -50,5 +49,5 @@ type linkState struct {
 	unread         int
 }
 
-// Unheard reports whether the server's packets have stopped, so that its address may have passed to another machine.
-func (c *Conn) Unheard() bool { return readLinkState(c.probe.socket).resending }
+// Resending reports whether the peer's packets have stopped.
+func (s *Socket) Resending() bool { return readLinkState(s.raw).resending }
