@@ -175,3 +175,16 @@ Each of the smaller rules, near, in an order that rotated:
 
 The backend that keeps the look-ups' plans made no difference at 1,500 statements a second: the longest around an `ANALYZE` took 21, 50 and 38 ms with it, and 46, 56 and 31 without.
 It stays for [what it did at 120,000 rows a second](disturbances.md#analyze), which these cores cannot repeat.
+
+## Commits that stall
+
+On separate machines a checkpoint stalled the standby for up to 2 s. Sixteen nodes went from 82 backends to 300, of which 199 waited for the standby, and kept them for a minute. They then fought over the backlog.
+The rule that did it is meant for locks: if no lease comes back, more are opened at once, so that those which wait hold up nobody else.
+
+| Option | Verdict |
+|---|---|
+| Ask the server what the leases wait for | It needs a right, and the answer comes a round trip later, from a server that is in trouble |
+| Open none while flushes are late | A standby that stays away would then hold up reads for good |
+| **Two warm flushes that are 100 ms late, with none coming back, are a stall. For up to 3 s all nodes together add ten backends a second** | Chosen. A flush waits for no lock and no client, so it needs no question |
+
+A backend that was opened in a stall is closed after 3 s without use. The ledger's test has sixteen nodes and 50 waiting statements: a node adds two backends in those 3 s.

@@ -39,15 +39,29 @@ With 100 nodes, 400 backends and 35,000 rows/s, on a quiet machine that gave the
 | The server's µs for each request | 122; 120; and 96 in a run that was still catching up | 110; 112; 111 |
 | p99, ms | 85; 78; 1,154 | 92; 67; 76 |
 
-## What still grows
+## One look for all nodes
 
-The load and the census no longer grow with the nodes, but in an overload, when each node counts at every reading as before. The look does: a node with batches looks 1.7 times a second.
-For 100 nodes on 400 connections that should be 50 ms a second. These would end it, and were judged on paper:
+The load and the census no longer grow with the nodes, but in an overload, when each node counts at every reading as before. The look still did: a node with batches looks 1.7 times a second.
+
+From eight nodes on, one that has found nobody waiting for long now holds an advisory lock that is named after the time until which that holds. The others try the next six such names in the same statement, and read the locks only if none is taken.
+The time is the server's, so a node that stops leaves nobody blind. While somebody is near a look for a deadlock, each node reads for itself as before.
+
+100 backends took turns on PostgreSQL 18 with `max_connections` at 1,100, on four busy cores. Two alternating runs of 500 calls, with 400 connections and again with 1,000:
+
+| | Calls that read the locks | Backend's µs for each, 400 | 1,000 |
+|---|---|---|---|
+| Each for itself | 500 | 616; 582 | 610; 608 |
+| With the bulletin | 5 | 404; 338 | 369; 340 |
+
+So the lock table is read about twice a second in each database, whatever the nodes. The gain is smaller than we had thought: over half of a call is the start of its plan on a backend whose caches are cold, and idle connections add nothing, since the function visits every place.
+For 100 nodes it is about 45 ms a second. We had turned this design down on paper, since any role can take such a lock and so blind the nodes. That is still so. It brings back a bystander's 40P01, and no wrong answer.
+A role that may not take advisory locks gets no look at all among so many nodes.
+
+These were judged on paper:
 
 | Design | Why not |
 |---|---|
 | Between rare looks, every batch waits only 1 ms for a lock | The statement that sets that costs each flush 20 to 30 µs. From about 1,000 flushes a second that is more than the looks of 48 nodes, and harmless waits would roll batches back |
-| One node looks, and holds an advisory lock named after the time while all is clear | Such locks are of one database, and any role can take one and blind the others. A flush backend may also become a client's |
 | One node looks, and tells by `NOTIFY` | Each is a commit, so an idle server would write, and silence would prove nothing |
 | One node looks, and the others ask it | Nodes need not reach each other today, and one that is paused would leave all blind |
 
