@@ -104,19 +104,24 @@ func (c *Conn) insist(request []byte) (rows [][]string, err error) {
 	return rows, err
 }
 
-// configuring returns the messages that take c to the wanted settings in one transaction. Undoing the old ones
-// one by one would need the right to make them, which the login may not have.
+// configuring returns the messages that take c to the wanted settings in one transaction. Undoing old ones one by one
+// may need the right to make them, which the login may not have, so any but the commonest take a reset.
 func (c *Conn) configuring(want settings.Set) []byte {
 	var dst []byte
 	run := func(sql string) { dst = appendRun(wire.AppendParse(dst, "", sql, nil)) }
 	if c.MayDefer() {
 		run(Undeferred)
 	}
-	run("SET SESSION AUTHORIZATION DEFAULT")
-	run("RESET ROLE")
-	run("RESET ALL")
+	want = want.Overlay(c.fixed)
+	if changes, enough := c.settings.Overlay(c.fixed).ChangesTo(want); enough {
+		want = changes
+	} else {
+		run("SET SESSION AUTHORIZATION DEFAULT")
+		run("RESET ROLE")
+		run("RESET ALL")
+	}
 	parsed := ""
-	for name, value := range want.Overlay(c.fixed).InOrder() {
+	for name, value := range want.InOrder() {
 		sql, args := settings.Assignment(name, value)
 		if sql != parsed {
 			dst, parsed = wire.AppendParse(dst, "", sql, nil), sql
