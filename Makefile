@@ -9,7 +9,7 @@ PACKAGE_VERSION = $(shell echo '$(VERSION)' | sed -E 's/^v//; s/-([0-9]+)-g/+\1.
 # An archive has the manual alone, so its links to the journal and the code become text.
 UNLINK_SOURCE = sed -E -z -i 's,\[([^][]*)\]\((\.\./)?((journal|cmd|internal|scripts|test|\.ci)/[^)]*)\),\1 (in the source: `\3`),g'
 
-.PHONY: build demo soak test test-long test-versions test-race race-units race-campaign test-drivers test-packaging test-patroni test-known lint dist clean
+.PHONY: build demo soak test test-long test-versions test-affinity test-race race-units race-campaign test-drivers test-packaging test-patroni test-known lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/ ./cmd/...
@@ -39,6 +39,10 @@ test-long:
 test-versions:
 	PGCARPOOL_BACKEND_AFFINITY=true $(GO_TEST) -skip 'InPairs$$|^TestPostGIS$$|^TestExtensionsNotices' ./test/merging -schemas 15
 
+# The other suites run with backend-affinity off, so that clients meet on backends. This is the default's turn.
+test-affinity:
+	PGCARPOOL_BACKEND_AFFINITY=true $(GO_TEST) -skip '$(LONG)' ./test/sessions
+
 # Needs a C compiler. A node that finds a race goes on, and leaves a report.
 RACE = $(CURDIR)/bin/race
 test-race: race-units race-campaign
@@ -50,7 +54,7 @@ race-units:
 race-campaign:
 	rm -rf $(RACE)
 	go build -race -o $(RACE)/ ./cmd/pgcarpool
-	PGCARPOOL_TEST_BINARY=$(RACE)/pgcarpool GORACE=log_path=$(RACE)/report $(GO_TEST) -run '^TestShortCampaign$$' ./test/campaigns
+	PGCARPOOL_BACKEND_AFFINITY=true PGCARPOOL_TEST_BINARY=$(RACE)/pgcarpool GORACE=log_path=$(RACE)/report $(GO_TEST) -run '^TestShortCampaign$$' ./test/campaigns
 	! grep -r --include='report.*' '' $(RACE)
 
 test-drivers:
