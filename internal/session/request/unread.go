@@ -41,6 +41,18 @@ func (u Unread) FirstBind(bind *wire.Bind) bool {
 	return false
 }
 
+// BehindExecute returns the message that follows the request's next Execute, if that has arrived. Otherwise typ is zero.
+func (u Unread) BehindExecute() (typ byte, body []byte) {
+	executed := false
+	for typ, body, rest, whole := wire.Cut(u); whole && typ != wire.MsgSync; typ, body, rest, whole = wire.Cut(rest) {
+		if executed {
+			return typ, body
+		}
+		executed = typ == wire.MsgExecute
+	}
+	return 0, nil
+}
+
 // LastSQL returns the last text, or else that of the first statement which is bound, as sqlOf gives it. The message
 // need not be whole, and other bytes may follow the text.
 func (u Unread) LastSQL(sqlOf func(statement []byte) []byte) (sql []byte) {
