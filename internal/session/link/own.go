@@ -2,7 +2,6 @@ package link
 
 import (
 	"strconv"
-	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
@@ -80,7 +79,7 @@ func (l *Link) BindUnnamed(sql []byte, edits *carry.Edited) {
 	l.Unnamed, l.Bound = nil, true
 }
 
-// ExecuteUnnamed runs what bindUnnamed has bound. If st is given, its commands are followed.
+// ExecuteUnnamed runs what BindUnnamed has bound. If st is given, its commands are followed.
 func (l *Link) ExecuteUnnamed(st *prepared.Statement) {
 	l.Send = wire.AppendExecute(l.Send, "", 0)
 	l.Push(relay.Op{Kind: wire.MsgExecute, Stmt: st})
@@ -89,8 +88,8 @@ func (l *Link) ExecuteUnnamed(st *prepared.Statement) {
 // QueueBegin gives the backend the deferred block.
 func (l *Link) QueueBegin(ahead relay.Op) {
 	begin, portal := l.Txn.Begin(), l.DeferredPortal()
-	if strings.EqualFold(strings.TrimSuffix(begin, ";"), lease.Begin.SQL) && l.Residue.Shared() {
-		l.BindAndExecute(portal, l.PrepareOwn(lease.Begin, ahead), ahead, nil)
+	if st, kept := lease.Begin(begin); kept && l.Residue.Shared() {
+		l.BindAndExecute(portal, l.PrepareOwn(st, ahead), ahead, nil)
 		l.Close(wire.KindPortal, relay.OwnName, ahead)
 	} else {
 		l.RunIn(portal, begin, ahead)
