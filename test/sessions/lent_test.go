@@ -26,8 +26,8 @@ type tenants struct {
 	clients []pair
 }
 
-func newTenants(t *testing.T, pg *harness.Postgres) tenants {
-	s := tenants{stage: quietStage(t, pg, fewBackends...)}
+func newTenants(t *testing.T, pg *harness.Postgres, args ...string) tenants {
+	s := tenants{stage: quietStage(t, pg, append(args, fewBackends...)...)}
 	setup := lentSchema
 	zones, styles := []string{"Asia/Tokyo", "america/new_york", "UTC"}, []string{"ISO", "SQL, DMY", "German"}
 	var logins []func(harness.Target) harness.Target

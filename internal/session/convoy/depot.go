@@ -47,6 +47,7 @@ type Depot struct {
 type laneKey struct {
 	login             backend.Login
 	settings, parsing settings.Set
+	lent              bool // some of the settings stand for startup parameters
 }
 
 // NewDepot returns one with no lanes.

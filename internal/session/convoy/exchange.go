@@ -30,6 +30,7 @@ var (
 type isolation string
 
 const (
+	readCommitted  isolation = "read committed"
 	repeatableRead isolation = "repeatable read"
 	serializable   isolation = "serializable"
 	unlimited      isolation = "unlimited" // the server has refused the convoy's limits

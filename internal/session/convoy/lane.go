@@ -26,9 +26,11 @@ type lane struct {
 	forms     forms
 	question  question
 
-	crowd    crowd
-	timedAt  atomic.Int64 // the plain.Moment of the last convoy that timed its forms
-	shakenAt atomic.Int64 // and of the last look that found a change
+	crowd          crowd
+	timedAt        atomic.Int64  // the plain.Moment of the last convoy that timed its forms
+	shakenAt       atomic.Int64  // and of the last look that found a change
+	serials        atomic.Uint64 // of its convoys
+	keepsSnapshots atomic.Bool   // by its last convoy, its clients' transactions have one for all their statements
 
 	mu       sync.Mutex
 	waiting  []*read
@@ -84,14 +86,18 @@ func (q *lane) formOf(req *request.Request, st *prepared.Statement, key *form.Ke
 	return f
 }
 
-func (q *lane) add(r *read) {
-	q.crowd.enter(q.depot.cfg.From, r.arrived)
+// add takes the reads of one request.
+func (q *lane) add(legs []*read) {
+	r := legs[0]
+	for range legs {
+		q.crowd.enter(q.depot.cfg.From, r.arrived)
+	}
 	if r.trial {
-		go q.try(r)
+		go q.try(slices.Clone(legs))
 		return
 	}
 	q.mu.Lock()
-	q.waiting, q.work = append(q.waiting, r), q.work+r.cost
+	q.waiting, q.work = append(q.waiting, legs...), q.work+r.cost
 	t := q.reserve(r.arrived)
 	if q.mu.Unlock(); t != nil {
 		go q.run(t)
@@ -155,12 +161,13 @@ func (q *lane) run(t *trip) {
 	}
 }
 
-// try drives a read that is on trial.
-func (q *lane) try(r *read) {
+// try drives a request that is on trial.
+func (q *lane) try(legs []*read) {
 	q.mu.Lock()
 	t := q.takeTrip()
 	q.mu.Unlock()
-	for len(t.drive(func(reads []*read, _ bool) []*read { return append(reads, r) })) > 0 {
+	for len(legs) > 0 {
+		legs = append(legs[:0], t.drive(func(reads []*read, _ bool) []*read { return append(reads, legs...) })...)
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -176,7 +183,7 @@ func (q *lane) load(reads []*read, leased bool) []*read {
 	q.mu.Lock()
 	reads = q.takeWhile(func(r *read) bool {
 		n, cost, size = n+1, cost+r.cost, size+len(r.bind)+len(r.sql)+readOverhead
-		return !leased || n == 1 || n <= maxReads && cost <= q.depot.cfg.Budget() && size <= relay.MaxAhead/2
+		return !leased || n == 1 || r.follows || n <= maxReads && cost <= q.depot.cfg.Budget() && size <= relay.MaxAhead/2
 	}, reads)
 	q.starting, q.lastAt = q.starting-1, now
 	t := q.reserve(now)
