@@ -21,12 +21,20 @@ import (
 // The server reads a statement's literals anew, under the present settings, once its plan has ended. It may do so at any use,
 // so the node may be early, but should not be late.
 
+// names is what lookup has last found in a client's settings. Each Parse needs it.
+type names struct {
+	settings, given  settings.Set
+	path, role, user string
+}
+
 // lookup returns what decides, beside the catalog, what a statement's names stand for.
 func (c *Client) lookup() (in prepared.Lookup) {
-	values := c.Env.Settings
-	in.Path = c.Env.Path()
-	in.Role, _ = values.Get(settings.Role)
-	in.User, _ = values.Get(settings.SessionAuthorization)
+	if n, env := &c.names, c.Env; n.settings != env.Settings || n.given != env.Given {
+		n.settings, n.given, n.path = env.Settings, env.Given, env.Path()
+		n.role, _ = env.Settings.Get(settings.Role)
+		n.user, _ = env.Settings.Get(settings.SessionAuthorization)
+	}
+	in.Path, in.Role, in.User = c.names.path, c.names.role, c.names.user
 	if in.Temporary = c.HadTemporary; c.carrier != nil {
 		r := c.carrier.Reach
 		in.Local = strings.Join(r.Schemas, ",")

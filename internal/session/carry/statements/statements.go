@@ -46,6 +46,7 @@ type Client struct {
 	Config  *options.Config
 
 	carrier *Carrier // nil without a backend
+	names   names
 }
 
 // Summary classifies a statement, once.
