@@ -45,15 +45,15 @@ Versions that are read behind a statement miss code that was replaced twice whil
 | **Witnesses of its own, set ahead of each lent transaction** | Chosen. One more prepared statement, in the same write |
 
 A backend forgets all its lists of functions, or of operators, when any one changes. If it has read definitions, it is asked whether it still has two lists that nobody else asks for.
-So only a transaction *during* which such DDL commits is refused. A witness of relations counts only if a version has changed too, since an `ANALYZE` trips it.
+So only a transaction *during* which such DDL commits is refused. We had one for relations too, which refused each statement that had waited behind a migration of its table. A statement keeps its relations locked, so it went.
 Our first form refused whenever a witness was gone, and a test failed by chance. We take it that a large commit in another database had overflowed the server's queue of news, after which each backend forgets all; a drop's lock in another database could have too.
-A fourth witness now tells that case, which refuses only if a version has changed. Such a refusal no longer ends the lending to transactions.
+A fourth witness now tells that case, which refuses only code of which a version has changed. Such a refusal no longer ends the lending to transactions.
 A domain's checks have no witness that is private, and the five built-in ones would cost each new backend a sweep. So a statement that reaches a domain of the database's is not lent to. Nor is any without `track_counts`.
 
 ## What stays
 
 - **A function that was there all along can be reached for a moment.** No cache of the server's is emptied by a cast, and its row is gone, so no SQL shows one that came and went. The same holds for a schema that is renamed and renamed back, unless all schemas
-  are scanned ahead of each transaction, and for a trigger whose table's lock an exception handler gave up. An overload or operator is missed if the queue overflows meanwhile. That takes two commits of DDL within one statement, and a function that resets a parameter and sets it again.
+  are scanned ahead of each transaction, and for a trigger or view whose lock an exception handler gave up. An overload or operator is missed if the queue overflows meanwhile. That takes two commits of DDL within one statement, and a function that resets a parameter and sets it again.
   To lend to no statement that runs code or uses a type would close it, and bring the collapse back for most applications. The reset gives the server's default, never another client's value.
 - **`source` in `pg_settings`** now follows the statements, since a lent backend gives `session` either way. Where the text cannot tell whether a setting was made, and the value is the login's, it can be wrong. No value rests on it.
 

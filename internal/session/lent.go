@@ -132,7 +132,7 @@ func (s *session) vetLent(ask func(sql string) ([][]string, error)) (*wire.Error
 		}
 		return sqlerr.Lent(), nil
 	}
-	if rows, err = ask(lease.ChangedMeanwhileSQL(changed)); len(rows) == 0 && err == nil && changed {
+	if rows, err = ask(lease.ChangedMeanwhileSQL(changed && l.Work.Reach.Kinds.Has(plain.RunsCode))); len(rows) == 0 && err == nil && changed {
 		rows, err = ask(s.env.Loan.LostSQL())
 	}
 	if len(rows) > 0 { // it may have run a third version

@@ -238,6 +238,23 @@ func TestCodeThatComesAndGoesGivesNoAnswerOnALentBackend(t *testing.T) {
 	})
 }
 
+func TestLentStatementOutlastsAMigrationOfItsTable(t *testing.T) {
+	t.Parallel()
+	s := newTenants(t, harness.Newest(t))
+	client, migration := s.clients[0].proxied, s.behind.Dial(t)
+	const update = "UPDATE notes SET n = n + 1 RETURNING n"
+	client.MustQuery(t, update)
+	migration.MustQuery(t, "BEGIN; ALTER TABLE t0.notes ADD more int DEFAULT 1")
+	harness.Must(t, client.Send(harness.Query(update)))
+	harness.Eventually(t, "the statement to wait", func() bool {
+		return s.behind.Value(t, "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted AND relation = 't0.notes'::regclass") == "t"
+	})
+	migration.MustQuery(t, "COMMIT")
+	if replies := client.Receive(); replies.Code() != "" {
+		t.Error(replies)
+	}
+}
+
 func TestSettingsKeepTheirSourceAcrossLentBackends(t *testing.T) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {

@@ -3,7 +3,7 @@ package lease
 import "github.com/pgcarpool/pgcarpool/internal/catalog"
 
 // Definitions that are verified behind a statement may have been others while it ran. So a lent backend has witnesses of its own,
-// which it forgets when any function, operator or relation changes. See journal/lent-backends.md.
+// which it forgets when any function or operator changes. See journal/lent-backends.md.
 const (
 	noFunctionSQL = "pg_catalog.to_regproc('pg_catalog.pgcarpool_has_no_such_loan') IS NULL"
 	noOperatorSQL = "pg_catalog.to_regoper('pg_catalog.#@#@#') IS NULL"
@@ -12,10 +12,8 @@ const (
 	noSchemaSQL, schemaNamesIndex = "pg_catalog.to_regproc('pgcarpool_has_no_such_schema.f') IS NULL", 2684
 )
 
-var noRelationSQL = catalog.FileStaysUnknownSQL("'99'")
-
 // Witness comes ahead of a transaction on a lent backend.
-var Witness = Statement{40, "SELECT WHERE pg_catalog.num_nulls(" + noFunctionSQL + ", " + noOperatorSQL + ", " + noSchemaSQL + ", " + noRelationSQL + ") IS NULL"}
+var Witness = Statement{40, "SELECT WHERE pg_catalog.num_nulls(" + noFunctionSQL + ", " + noOperatorSQL + ", " + noSchemaSQL + ") IS NULL"}
 
 // These find a commit that is visible, though other backends may not have been told of it yet. It still has its locks.
 const (
@@ -28,14 +26,14 @@ WHERE l.transactionid OPERATOR(pg_catalog.=) p.xmin AND l.granted AND p.oid OPER
 )
 
 // ChangedMeanwhileSQL returns a query that has a row if code has changed since Witness, or since that query last ran.
-// outdated says that a definition of the transaction's proofs is no longer the same. Only then does a relation count, which any ANALYZE changes.
+// outdated says that the transaction runs code, and that a definition of its proofs is no longer the same. Its relations it has locked.
 func ChangedMeanwhileSQL(outdated bool) string {
 	untold, changed := untoldDropSQL, "kept AND NOT (functions AND operators)"
 	if outdated {
-		untold, changed = untold+" OR "+untoldBodySQL, "NOT (functions AND operators AND relations)"
+		untold, changed = untold+" OR "+untoldBodySQL, "NOT (functions AND operators)"
 	}
 	return "SELECT FROM (SELECT CASE WHEN " + untold + " THEN true ELSE " + catalog.HearSQL + " IS NOT NULL END, " +
 		catalog.WithoutScan(namesakesIndex, noFunctionSQL) + ", " + catalog.WithoutScan(operatorNamesIndex, noOperatorSQL) + ", " +
-		catalog.WithoutScan(schemaNamesIndex, noSchemaSQL) + ", " + noRelationSQL +
-		" OFFSET 0) quiet (untold, functions, operators, kept, relations) WHERE untold OR NOT " + countedSQL + " OR " + changed
+		catalog.WithoutScan(schemaNamesIndex, noSchemaSQL) +
+		" OFFSET 0) quiet (untold, functions, operators, kept) WHERE untold OR NOT " + countedSQL + " OR " + changed
 }
