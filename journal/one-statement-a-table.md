@@ -46,4 +46,4 @@ Flushes went by `COPY` or over arrays at random within one run, on four busy cor
 | Give every omitted column a slot | Judged on paper. A table of 60 columns would pay for them in each statement |
 | **Give one only to columns that have divided 32 flushes** | Chosen. Forms are studied again in the background, and each row carries the default's constant, as for the word `DEFAULT` |
 
-Upserts still have a queue for each style: they go in the order of their keys, so the style would change at nearly every row.
+Upserts go in the order of their keys, so their statement may change the style at each row. Only hot keys that fold still have a queue for each style.

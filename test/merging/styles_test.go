@@ -92,6 +92,24 @@ func TestRowsOfAllStylesShareAStatement(t *testing.T) {
 	})
 }
 
+// Upserts go in the order of their keys, so the style changes at each row.
+func TestUpsertsOfAllStylesShareAStatement(t *testing.T) {
+	const schema = `CREATE TABLE t (k int PRIMARY KEY, at timestamptz, span interval, day date, local timestamp DEFAULT date_trunc('year', now()), first timestamptz);
+		INSERT INTO t (k, first) SELECT k, '2001-02-03 04:05:06+00' FROM generate_series(0, 8, 2) k`
+	eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
+		entering := s.watchFlushes("u.intervals", fewBackends...)
+		var inserts []insert
+		for k, style := range slices.Repeat(styles, 3) {
+			sql := fmt.Sprintf(`INSERT INTO t (k, at, span) VALUES (%d, '2020-01-02 03:04:05', '-1 2:00')
+				ON CONFLICT (k) DO UPDATE SET at = EXCLUDED.at, span = '-2 3:00', day = '01/02/2030', local = EXCLUDED.local RETURNING *`, k)
+			inserts = append(inserts, statement{sql: sql, session: strings.Split(style, "; ")}.with())
+		}
+		s.compare(inserts, false)
+		s.compareAbreastUntil(inserts, "the upserts to share a statement", func(r *round) bool { return r.biggest == len(inserts) && entering.count.Load() > 0 })
+		s.compareAbreast(slices.Concat(inserts[:2], inserts[:2]))
+	})
+}
+
 // A backend has one plan of a function for all styles. So rows share one only if the function reads their style as it runs.
 func TestRowsOfAllStylesShareATriggerThatHoldsNone(t *testing.T) {
 	shares := []string{

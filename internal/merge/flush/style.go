@@ -84,10 +84,10 @@ func (r *Row) styleIn(e Encoding) Style {
 }
 
 // StyleApart returns the Style of a row that goes much better among its like, or zero. Upserts go in the order of their keys, so
-// each change of style would end a statement. And a guard would look for a key under the wrong style.
-func (r *Row) StyleApart() Style {
+// each change of style would end a statement that cannot follow it, as one that folds hot keys. And a guard would look for a key under the wrong style.
+func (r *Row) StyleApart(hot bool) Style {
 	p := r.Form.Shape.Plan
-	if r.keyReadsStyle || p.Conflict == plan.DoUpdate && !p.OwnOnly {
+	if r.keyReadsStyle || p.Conflict == plan.DoUpdate && !p.OwnOnly && (!r.Form.followsStyle || hot && p.Fold != nil) {
 		return r.styleIn(Arrays)
 	}
 	return Style{}
@@ -121,7 +121,7 @@ func (p *program) enterFor(first, end int, e Encoding) {
 
 // followsStyle reports whether the row may share its statement with any other of its shape that does.
 func (r *Row) followsStyle() bool {
-	return r.encoding == Arrays && r.Form.followsStyle && r.Style != Style{}
+	return r.encoding == Arrays && !r.folded && r.Form.followsStyle && r.Style != Style{}
 }
 
 // mixesStyles reports whether the rows of a piece over arrays need several.
@@ -139,7 +139,10 @@ func (p *program) appendStyles(dst []byte, rows []*Row) []byte {
 		for _, r := range rows {
 			var text []byte
 			if s := r.styleIn(Arrays); s != p.style && s != (Style{}) {
-				p.style, text = s, []byte(s.value(name))
+				if s.value(name) != p.style.value(name) {
+					text = []byte(s.value(name))
+				}
+				p.style = s
 			}
 			dst = wire.AppendValue(dst, text)
 		}

@@ -12,11 +12,12 @@ import (
 // its client's style, provided that nothing reads one at another time: when the statement is parsed or planned, or behind its last row.
 // StoresAlike covers what follows the rows. This whitelist covers the rest. See journal/one-statement-a-table.md.
 
-// styleColumns are the columns of u with the settings to enter at a row. They are NULL where the style stays.
+// styleColumns are the columns of u with the settings to enter at a row. Each is NULL where its setting stays.
 var styleColumns = []string{"zone", "dates", "intervals"}
 
-const enterStyle = ` WHEN CASE WHEN u.zone IS NOT NULL THEN pg_catalog.concat(pg_catalog.set_config('TimeZone', u.zone, true),
-    pg_catalog.set_config('DateStyle', u.dates, true), pg_catalog.set_config('IntervalStyle', u.intervals, true)) IS NULL END THEN false`
+const enterStyle = ` WHEN CASE WHEN u.zone IS NOT NULL THEN pg_catalog.set_config('TimeZone', u.zone, true) IS NULL END THEN false
+  WHEN CASE WHEN u.dates IS NOT NULL THEN pg_catalog.set_config('DateStyle', u.dates, true) IS NULL END THEN false
+  WHEN CASE WHEN u.intervals IS NOT NULL THEN pg_catalog.set_config('IntervalStyle', u.intervals, true) IS NULL END THEN false`
 
 // timeFunctions are built-in ones that may read a style each time that they run, and keep nothing of it.
 var timeFunctions = regexp.MustCompile(`^(date|time|timestamp|timestamptz|timezone|extract|date_part|date_trunc|to_char|date_pli|date_mii|` +
@@ -24,7 +25,7 @@ var timeFunctions = regexp.MustCompile(`^(date|time|timestamp|timestamptz|timezo
 
 func (b *builder) followsStyle() bool {
 	p := &b.plan
-	if p.OwnOnly || p.Conflict == DoUpdate || p.with != "" || p.lookup != "" || !b.hasPlainArbiter() {
+	if p.OwnOnly || p.with != "" || p.lookup != "" || !b.hasPlainClause(func(_ *column, sql string) bool { return sql == rowTime }) {
 		return false
 	}
 	return !slices.ContainsFunc(b.row, func(c *column) bool {

@@ -86,31 +86,26 @@ func (b *builder) worksAlike(f *catalog.Function) bool {
 // computesAlike reports the same of the statement's own text, RETURNING aside.
 func (b *builder) computesAlike() bool {
 	p := &b.plan
-	if p.with != "" || p.lookup != "" || !b.hasPlainArbiter() {
-		return false
-	}
-	if slices.ContainsFunc(b.row, b.mayReadStyle) {
-		return false
-	}
+	return p.with == "" && p.lookup == "" && !slices.ContainsFunc(b.row, b.mayReadStyle) && b.hasPlainClause((*column).takesInstant)
+}
+
+// hasPlainClause reports whether any conflict clause reads no style, but for the values of SET that are allowed.
+func (b *builder) hasPlainClause(allowed func(c *column, sql string) bool) bool {
 	conflict := b.Insert.Conflict
 	if conflict == nil {
 		return true
+	} else if strings.Contains(b.plan.arbiter, "'") || conflict.Columns == nil && conflict.Constraint == "" && len(conflict.Target.Columns) > 0 {
+		return false
 	}
 	for _, a := range conflict.Set {
 		c := b.columns[a.Column]
 		_, direct := b.assignedSlots[c.Name]
-		if !direct && c.set != "EXCLUDED."+sqltext.QuoteIdent(c.Name) && b.excluded(a.Value.Column) != c && !c.takesInstant(c.set) &&
+		if !direct && c.set != "EXCLUDED."+sqltext.QuoteIdent(c.Name) && b.excluded(a.Value.Column) != c && !allowed(c, c.set) &&
 			(!b.isPlain(c.Type) || !b.isPlainText(a.Value)) {
 			return false
 		}
 	}
 	return conflict.Where == nil || b.isPlainText(*conflict.Where)
-}
-
-// hasPlainArbiter reports whether any conflict target is free of expressions and strings.
-func (b *builder) hasPlainArbiter() bool {
-	c := b.Insert.Conflict
-	return !strings.Contains(b.plan.arbiter, "'") && (c == nil || c.Columns != nil || c.Constraint != "" || len(c.Target.Columns) == 0)
 }
 
 // mayReadStyle reports whether the statement's text for a column may.
