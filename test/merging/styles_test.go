@@ -57,7 +57,7 @@ func TestRowsOfAllStylesShareACommit(t *testing.T) {
 
 // Over arrays such rows share a statement too, which enters each one's style as it comes to it. That needs all else in it to read none.
 func TestRowsOfAllStylesShareAStatement(t *testing.T) {
-	const columns = "at timestamptz, span interval, day date, during tstzrange, who name DEFAULT current_user, x "
+	const columns = "at timestamptz, span interval, day date, during tstzrange, who text DEFAULT current_user, x "
 	const year = "date_trunc('year', now())"
 	shares := []string{
 		"int GENERATED ALWAYS AS (1) STORED",
@@ -65,7 +65,7 @@ func TestRowsOfAllStylesShareAStatement(t *testing.T) {
 		"timestamp DEFAULT (" + year + " AT TIME ZONE 'utc')",
 		"date DEFAULT (" + year + " - interval '1 hour')",
 		"text DEFAULT to_char(" + year + ", 'TZ')",
-		"bigint DEFAULT extract(epoch FROM " + year + ")",
+		"timestamptz[] DEFAULT '{2020-01-02 03:04:05+00}'", // whose width is tested
 	}
 	holds := []string{
 		"timestamp DEFAULT " + year + " + (timestamptz '2020-01-02 00:00+00' AT TIME ZONE 'IST' - timestamp '2020-01-02')",

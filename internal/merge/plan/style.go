@@ -20,7 +20,7 @@ const anyEnumOID = 3500
 // plainTypes can hold no time, and are read and written alike.
 var plainTypes = []uint32{
 	pgtype.BoolOID, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.Float4OID, pgtype.Float8OID, pgtype.NumericOID,
-	pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.ByteaOID, pgtype.UUIDOID, pgtype.JSONOID, pgtype.JSONBOID,
+	pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.NameOID, pgtype.ByteaOID, pgtype.UUIDOID, pgtype.JSONOID, pgtype.JSONBOID,
 	pgtype.InetOID, pgtype.CIDROID, anyEnumOID,
 }
 
@@ -28,19 +28,17 @@ var plainTypes = []uint32{
 var plainFunctions = regexp.MustCompile(`^(nextval|now|clock_timestamp|gen_random_uuid|uuidv4|random|array_length|cardinality|` +
 	`(date|timestamp|timestamptz|interval)_(eq|ne|lt|le|gt|ge))$`)
 
-// noteStyle sets all that the plan and its binding say of styles.
+// noteStyle sets all that the plan says of styles.
 func (b *builder) noteStyle() {
 	p := &b.plan
 	p.StoresAlike = b.storesAlike()
 	p.ComputesAlike = p.StoresAlike && b.computesAlike()
 	p.FollowsStyle = p.StoresAlike && b.followsStyle()
-	for i := range b.binding.Returned {
-		item := &b.binding.Returned[i]
-		if at := slices.IndexFunc(b.row, func(c *column) bool { return sqltext.QuoteIdent(c.Name) == item.SQL }); at >= 0 {
-			base := b.row[at].base.OID // all styles that share a plan write dates as ISO does
-			item.IsColumn, item.WrittenAlike = true, b.isPlain(base) || base == pgtype.DateOID || base == pgtype.TimestampOID
-		}
-	}
+}
+
+// isWrittenAlike relies on all styles that share a plan writing dates as ISO does.
+func (b *builder) isWrittenAlike(oid uint32) bool {
+	return b.isPlain(oid) || oid == pgtype.DateOID || oid == pgtype.TimestampOID
 }
 
 func (b *builder) isPlain(oid uint32) bool {
