@@ -32,3 +32,6 @@ Only the default of `node-id` differed, as the changelog says.
 The other ten were refused: empty files or values, lines that end in a lone CR, a Markdown fence, a no-break space, and spaces behind a password. None was misread.
 
 A search for repeated runs of six lines found no copied logic outside the tests, only imports, tables and declarations.
+
+Both were repeated with the settings for role maps, viewers and a second upstream, and a file of `backend-password-dir`. Of 59 variants, 38 gave the same result, one lacked a key on purpose, and 20 were refused with a message that names the cause.
+None was misread. White space around a password is refused with a hint, and not trimmed, since it may be part of it. The repeated runs in `internal` were imports and tables. Some 200 pairs are in the scripts of `test/known`, which each stand alone.

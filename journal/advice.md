@@ -86,3 +86,28 @@ The cores were the same, and the model unchanged. Direct runs took 3 s; the prox
 | `BEGIN`, an insert, `COMMIT` | 12,224 | 7,451 | 0.61 | 0.4 to 1.0 |
 
 Every verdict was right. Three gained more than their range, and again none less. The cap of 8 stays: these rows are narrower than real ones, and too high a promise does more harm than too low a one.
+
+## A model with measured prices
+
+The first model overestimated three of six real programs. It had no price for planning, triggers or roles, and it took the statistics' time for CPU.
+On a saturated server that time is mostly waiting: an insert whose quickest run took 11 µs had a mean of 84.
+
+| Question | Options | Chosen |
+|---|---|---|
+| A statement's own CPU | Its mean time; the share of samples without a wait event, which misses the queue for a core; what no wait inflates | The last: its quickest run, its pages and its records of WAL. The mean is only a bound |
+| Whether it is planned each time | `EXPLAIN` as its role, which tells the cost but not how often; `track_planning`; literals in `pg_stat_activity` | The last two. A statement with parameters may be either, which widens the range |
+| A statement seen in and outside transactions | The whole range, as before; the share of the samples | The samples give the least, since sessions wait longer between transactions. The count of `BEGIN` gives the most |
+| The prices | One load for each, solved by hand; a fit over many loads | A fit, since mixed loads cost more than their parts. `carpoolbench advice` runs and fits them |
+| A role that cannot log in | `SET ROLE` from a superuser, whose rights that role's functions could take back; any role of which the login is a member; a flag | `--role`, and never for a superuser. The application's own login runs that risk already |
+
+The prices were fitted to 48 loads: ten drawn kinds with seeds 1 to 4, and 18 that each bring out one price. PostgreSQL 18 had two cores of a quiet machine, the node four and the load four, with 24 direct clients or 600.
+There the gains in CPU and in rate agreed to within a quarter. The statistics, and the gains of the three `application` loads, came from a busy machine.
+
+What went wrong on the way:
+
+- **A fit on four shared cores was useless for rates.** The node and the load took the server's cores, so reads that cost it a quarter gained nothing.
+- **The tests of deferred foreign keys counted as clients' writes that pass through.** They run at the commit, where the extension takes them for the top level. That halved two estimates.
+- **With the size of a batch free, the fit ran away:** a table's price rose to 0.3 s and a batch to 90,000 rows, since only their ratio shows. The size is now a constant.
+- **The real programs have 64 connections,** where the range assumed hundreds. Their batches are small, and their reads hardly merge. The report now has a second line for the clients that it sees.
+- **A new node is far below the range.** The mix of 36 tables ran at 0.24 to 0.47 of direct after 3 s on two cores, and at 0.9 to 1.3 after 15 s. The range is for a warm node.
+- A role that does not inherit, like PostgREST's, saw no other role's statements although it had `pg_read_all_stats`.

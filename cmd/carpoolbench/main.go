@@ -22,6 +22,7 @@ type commands struct {
 	Apps    appsCmd    `cmd:"" help:"Run reads by key, an API, an ORM and a gateway, beside PgBouncer."`
 	Tenancy tenancyCmd `cmd:"" help:"Run loads of many nodes, zones, tenants or roles, each beside a rival."`
 	Pgbench pgbenchCmd `cmd:"" help:"Run five pgbench loads through a proxy, beside PgBouncer."`
+	Advice  adviceCmd  `cmd:"" help:"Hold the estimate of pgcarpool advise against measured runs, or fit its prices."`
 	Show    showCmd    `cmd:"" help:"Print a workload's schema and statements."`
 	Suite   suiteCmd   `cmd:"" help:"Run named scenarios, and print a line for each."`
 	Sweep   sweepCmd   `cmd:"" help:"Measure p99 at rising rates."`

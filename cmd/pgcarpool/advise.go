@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/operate/advise"
@@ -11,6 +13,8 @@ import (
 type adviseCommand struct {
 	asClient
 	Top   uint16        `default:"200" help:"How many statements to judge, the costliest first."`
+	Role  []string      `placeholder:"ROLE" help:"Roles that the URL's role takes by SET ROLE, whose statements are then tried too. That can run their functions, which could take the URL's role's rights."`
+	JSON  bool          `name:"json" hidden:"" help:"Print only the facts on which the estimate rests, for carpoolbench advice."`
 	Watch time.Duration `default:"3s" help:"For how long to sample the sessions, to see which statements run in transactions."`
 }
 
@@ -24,10 +28,13 @@ func (cmd *adviseCommand) Run() error {
 	defer u.close()
 	report, err := advise.Adviser{
 		Upstream: u.hosts, Pool: u.pool, Engine: u.engine,
-		Settings: cmd.settings(), Vouched: cmd.Session.PlainFunctions, Convoy: cmd.Session.Convoy, Top: int(cmd.Top), Watch: cmd.Watch,
+		Settings: cmd.settings(), Vouched: cmd.Session.PlainFunctions, Convoy: cmd.Session.Convoy, Roles: cmd.Role, Top: int(cmd.Top), Watch: cmd.Watch,
 	}.Run(ctx)
-	if err == nil {
-		fmt.Print(report)
+	if err != nil {
+		return err
+	} else if cmd.JSON {
+		return json.NewEncoder(os.Stdout).Encode(report.Workload())
 	}
-	return err
+	fmt.Print(report)
+	return nil
 }

@@ -22,6 +22,8 @@ type Explanation struct {
 	Causes []*plan.Refusal
 	Limits []string // sentences on what keeps its batches small or slow
 	SQL    string   // the merged statement, without its optional guards
+
+	OwnStatement bool // its rows share only the commit
 }
 
 // Explain plans sql for a login and its settings. It writes nothing to the database.
@@ -153,7 +155,7 @@ func vetWritable(b *flush.Backend, p *planned) error {
 
 func (x *Explanation) describe(p *planned) {
 	x.SQL = p.plan.SQL(plan.Variant{Returning: p.binding.FromServer()})
-	if p.plan.OwnOnly {
+	if x.OwnStatement = p.plan.OwnOnly; x.OwnStatement {
 		x.SQL, x.Limits = p.binding.Own, append(x.Limits, "Rows share a commit, but each needs a statement of its own.")
 	}
 	if p.plan.Code != nil {

@@ -5,8 +5,10 @@
 package advise
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
@@ -25,6 +27,7 @@ type Adviser struct {
 	Settings settings.Set // that clients are taken to have
 	Vouched  []string     // plain-functions
 	Convoy   options.Convoy
+	Roles    []string      // that the URL's role takes, and whose statements are tried too
 	Top      int           // how many statements are judged
 	Watch    time.Duration // for how long sessions are sampled
 }
@@ -36,6 +39,9 @@ func (a Adviser) Run(ctx context.Context) (*Report, error) {
 		return nil, fmt.Errorf("log in to the database: %w", err)
 	}
 	defer conn.Quit()
+	if err := a.vetRoles(ctx, conn); err != nil {
+		return nil, err
+	}
 	r, err := readStatistics(ctx, conn)
 	if err != nil {
 		return nil, err
@@ -43,13 +49,9 @@ func (a Adviser) Run(ctx context.Context) (*Report, error) {
 	if err := r.watch(ctx, conn, a.Watch); err != nil {
 		return nil, fmt.Errorf("watch the sessions: %w", err)
 	}
-	byDatabase := map[string][]*statement{}
-	for _, st := range r.statements[:min(a.Top, len(r.statements))] {
-		byDatabase[st.Database] = append(byDatabase[st.Database], st)
-	}
-	for database, statements := range byDatabase {
-		a.judgeIn(ctx, database, statements)
-	}
+	r.price()
+	slices.SortFunc(r.statements, func(a, b *statement) int { return cmp.Compare(b.cost, a.cost) })
+	a.judge(ctx, r.statements)
 	for _, st := range r.statements {
 		if st.owner != "" && !st.byValues {
 			r.owning[st.login()] = true

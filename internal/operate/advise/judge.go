@@ -2,6 +2,8 @@ package advise
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,6 +15,46 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
+
+// vetRoles refuses a superuser, since a role's functions can undo a SET ROLE.
+func (a Adviser) vetRoles(ctx context.Context, conn *backend.Conn) error {
+	for _, role := range a.Roles {
+		rows, err := conn.Query(ctx, `SELECT rolsuper, pg_catalog.pg_has_role(oid, $1::pg_catalog.name, 'MEMBER') FROM pg_catalog.pg_roles WHERE rolname = SESSION_USER`, role)
+		switch {
+		case err != nil:
+			return fmt.Errorf("--role %s: %w", role, err)
+		case rows[0][0] == "t":
+			return errors.New("--role needs the application's own login in the URL, and no superuser: that role's functions could take its rights")
+		case rows[0][1] != "t":
+			return fmt.Errorf("--role %s: the URL's role is no member of it", role)
+		}
+	}
+	return nil
+}
+
+// judge takes the costliest kinds of statement. Where several roles send one, a verdict for one of them serves for those that cannot be tried.
+func (a Adviser) judge(ctx context.Context, statements []*statement) {
+	byDatabase, kinds := map[string][]*statement{}, map[string]bool{}
+	for _, st := range statements {
+		if kinds[st.Key] || len(kinds) < a.Top {
+			kinds[st.Key], byDatabase[st.Database] = true, append(byDatabase[st.Database], st)
+		}
+	}
+	for database, statements := range byDatabase {
+		a.judgeIn(ctx, database, statements)
+	}
+	judged := map[string]*statement{}
+	for _, st := range statements {
+		if st.judged {
+			judged[st.Key] = st
+		}
+	}
+	for _, st := range statements {
+		if like := judged[st.Key]; like != nil && !st.judged {
+			st.like, st.OwnStatement = like, like.OwnStatement
+		}
+	}
+}
 
 func (a Adviser) judgeIn(ctx context.Context, database string, statements []*statement) {
 	login := a.Upstream.Own()
@@ -48,8 +90,11 @@ func (a Adviser) judgeIn(ctx context.Context, database string, statements []*sta
 	}
 	_, _ = prover.Refresh(check.Asker(ctx, conn), 0, verdicts) // what it cannot settle makes an owner, as in a session
 	for i, v := range verdicts {
-		proved[i].rides = a.wouldRide(proved[i], v)
-		if st := proved[i]; v.Level == plain.Owner {
+		st := proved[i]
+		st.Rides, st.RunsCode = a.wouldRide(st, v), v.Kinds.Has(plain.RunsCode)
+		st.SetsLocal = len(v.Locals)+len(v.Roles) > 0 || strings.Contains(st.SQL, "set_config")
+		st.LeavesState = v.Level == plain.Listed && v.Kinds.Has(plain.Settings|plain.Locks|plain.Channels|plain.Cursors|plain.Temporary|plain.Definitions)
+		if v.Level == plain.Owner {
 			st.owner, st.byValues = v.Cause.String(), v.Cause.Object == "" && strings.Contains(st.SQL, "$1")
 		} else if v.Kinds.Has(plain.Keeps) {
 			st.owner = "it leaves a session's lock, a held cursor or a temporary object, for as long as that lasts"
@@ -61,7 +106,7 @@ func (a Adviser) judgeIn(ctx context.Context, database string, statements []*sta
 func (a Adviser) wouldRide(st *statement, v *plain.Verdict) bool {
 	f := convoy.FormOf(mend(st.SQL), dialect)
 	return f != nil && !st.Writes && convoy.Obstacle(a.Convoy, a.Engine.MergingOff(), f, v) == "" &&
-		st.Rows/st.Calls <= convoy.MaxRows && st.Millis/st.Calls <= 1000*a.Convoy.Budget().Seconds()
+		st.Rows/st.Calls <= convoy.MaxRows && Measured.work(&st.Facts) <= float64(a.Convoy.Budget().Microseconds())
 }
 
 // The extension makes parameters of the constants in interval '1 day' and EXTRACT(EPOCH FROM t), which is no longer SQL.
@@ -75,11 +120,18 @@ func mend(sql string) string {
 }
 
 // explain asks as the statement's role, since rights and row security count. That can run the role's own functions,
-// which could undo a SET ROLE. So only the login's own statements are tried.
+// which could undo a SET ROLE. So only the login's own statements are tried, and those of the roles that it is said to take.
 func (a Adviser) explain(ctx context.Context, st *statement, sql, defaultRole string) {
 	user := a.Upstream.Own().User
-	if st.Role != user && st.Role != defaultRole {
+	switch {
+	case st.Role == user || st.Role == defaultRole:
+	case slices.Contains(a.Roles, st.Role):
+		a.Settings = a.Settings.With("role", st.Role)
+	case st.CanLogIn:
 		st.unknown = "it is another role's; run advise as " + st.Role
+		return
+	default:
+		st.unknown = "its role cannot log in; run advise as the login that takes it, with --role " + st.Role
 		return
 	}
 	login := backend.Login{Database: st.Database, User: user}
@@ -91,7 +143,7 @@ func (a Adviser) explain(ctx context.Context, st *statement, sql, defaultRole st
 	} else if sure := a.sureCauses(ctx, login, sql, x.Causes); len(sure) == 0 && len(x.Causes) > 0 {
 		st.unknown = "it depends on constants that the statistics hide; give it to explain"
 	} else {
-		st.judged, st.causes = true, sure
+		st.judged, st.causes, st.OwnStatement = true, sure, x.OwnStatement
 	}
 }
 

@@ -9,17 +9,20 @@ import (
 
 // Limits on what is printed.
 const (
-	maxListed  = 10 // statements in each part
-	maxSQL     = 110
-	leastShare = 0.001 // of the work, for a statement that only passes through
+	maxListed   = 10 // statements in each part
+	maxSQL      = 110
+	leastShare  = 0.001 // of the work, for a statement that only passes through
+	fewInBlocks = 0.1   // of a statement's calls
 )
 
 // Report is what Run has found.
 type Report struct {
-	statements     []*statement          // the costliest first
-	begins, writes map[[2]string]float64 // calls, by database and role
-	owning         map[[2]string]bool    // some client of that login may keep a backend
-	countsBegins   bool
+	statements                []*statement         // the costliest first
+	seen                      map[string]sightings // by Key
+	begins, seenBegins        map[string]float64   // calls and sightings, by database
+	owning                    map[[2]string]bool   // some client of that database and role may keep a backend
+	clients                   int                  // that were busy
+	countsBegins, countsPlans bool
 }
 
 // fate is what a node would do with a statement.
@@ -46,12 +49,17 @@ var headings = [...]string{
 }
 
 func (r *Report) fateOf(st *statement) fate {
+	judged, inBlock := cmp.Or(st.like, st), r.inBlock(st)
 	switch {
-	case st.merges():
-		return [...]fate{alone: merged, unsure: mergedIfAlone, inTransaction: keptByTransaction}[r.placeOf(st)]
-	case st.rides && r.placeOf(st) != inTransaction:
+	case judged.merges() && inBlock.Most <= fewInBlocks:
+		return merged
+	case judged.merges() && inBlock == all:
+		return keptByTransaction
+	case judged.merges():
+		return mergedIfAlone
+	case st.Rides && inBlock != all:
 		return mergedRead
-	case !st.judged && (st.Writes || st.Hidden):
+	case !judged.judged && (st.Writes || st.Hidden):
 		return unjudged
 	case st.Writes:
 		return passedWrite
@@ -60,12 +68,13 @@ func (r *Report) fateOf(st *statement) fate {
 }
 
 const unseen = `
-The range is for hundreds of busy clients and a server whose CPU is the limit, beside a few direct connections.
-With few clients, or CPU to spare, the rate does not rise. It cannot see:
+The range is for a server whose CPU is the limit, and nodes that have warmed up. With CPU to spare, the rate does not rise.
+It cannot see:
   - transactions, but for the count of BEGIN and the sessions that were sampled just now;
   - writes that share a Sync or a query with a read, which pass through;
   - values, and settings that clients make; give those by --set;
-  - how much of a statement's time was a wait for a lock or a disk.
+  - waits for locks and disks, which may limit the rate before the CPU does;
+  - whether a statement with parameters is prepared, unless pg_stat_statements.track_planning is on.
 `
 
 func (r *Report) String() string {
@@ -76,13 +85,15 @@ func (r *Report) String() string {
 	text.WriteString(r.verdict())
 	for f, heading := range headings {
 		r.list(&text, heading, func(st *statement) bool { return r.fateOf(st) == fate(f) }, func(st *statement, share float64) (notes []string, listed bool) {
-			if st.rides {
+			if st.Rides {
 				return nil, fate(f) == mergedRead && share >= leastShare
 			}
 			for _, cause := range st.causes {
 				notes = append(notes, "Cause: "+cause.Reason+". "+cause.Hint)
 			}
-			if !st.judged {
+			if st.like != nil {
+				notes = append(notes, "Judged by the same statement of "+st.like.Role+".")
+			} else if !st.judged {
 				notes = append(notes, "Cause: "+cmp.Or(st.unknown, "it is beyond --top"))
 			}
 			return notes, fate(f) != passedRead && share >= leastShare
@@ -95,14 +106,19 @@ func (r *Report) String() string {
 }
 
 func (r *Report) verdict() string {
-	low, high := r.gain(worst), r.gain(best)
+	low, high := r.Workload().Gain(&Measured, manyClients)
 	verdict := "A gain is likely"
 	if high <= 1 {
 		verdict = "There is no gain"
 	} else if low <= 1 {
 		verdict = "It may gain or lose, so try it"
 	}
-	return fmt.Sprintf("%s: through pgcarpool, this server could do %.1f to %.1f times as much of its present work.\n", verdict, low, high)
+	text := fmt.Sprintf("%s: through pgcarpool, this server could do %.1f to %.1f times as much of its present work, for hundreds of busy clients.\n", verdict, low, high)
+	if r.clients > 1 && r.clients < manyClients/2 {
+		low, high = r.Workload().Gain(&Measured, r.clients)
+		text += fmt.Sprintf("For the %d connections that are busy now, it is %.1f to %.1f times.\n", r.clients, low, high)
+	}
+	return text
 }
 
 // list writes one part, unless no statement belongs there.
@@ -110,8 +126,8 @@ func (r *Report) list(text *strings.Builder, heading string, belongs func(*state
 	var total, sum float64
 	var members []*statement
 	for _, st := range r.statements {
-		if total += r.cost(st); belongs(st) {
-			members, sum = append(members, st), sum+r.cost(st)
+		if total += st.cost; belongs(st) {
+			members, sum = append(members, st), sum+st.cost
 		}
 	}
 	if len(members) == 0 {
@@ -120,7 +136,7 @@ func (r *Report) list(text *strings.Builder, heading string, belongs func(*state
 	fmt.Fprintf(text, "\n%s: %.0f%% of the work\n", heading, 100*sum/total)
 	shown := 0
 	for _, st := range members {
-		share := r.cost(st) / total
+		share := st.cost / total
 		if notes, listed := describe(st, share); listed && shown < maxListed {
 			shown++
 			fmt.Fprintf(text, "%6.1f%%  %s\n", 100*share, oneLine(fmt.Sprintf("%.0f calls by %s in %s: %.*s", st.Calls, st.Role, st.Database, maxSQL, oneLine(st.SQL))))
