@@ -18,6 +18,7 @@ type form struct {
 	clientParams int
 	formats      wire.Formats
 	needs        sqltext.Needs
+	solo         bool // see solo.go
 	mayCompare   bool // it has the words of a statement with a plan.Hazard
 }
 

@@ -15,6 +15,7 @@ type metrics struct {
 	inserts                          [replan]prometheus.Counter // by Outcome
 	committed, rolledBack, uncertain prometheus.Counter
 	flushedRows                      [flush.Encodings]prometheus.Counter
+	soloLeaders, soloFollowers       prometheus.Counter
 	studies, foldedRows              prometheus.Counter
 	parked                           prometheus.Gauge
 	parkedTime, flushTime, batchRows prometheus.Histogram
@@ -42,6 +43,8 @@ func newMetrics(reg prometheus.Registerer) *metrics {
 	m.studies = factory.NewCounter(prometheus.CounterOpts{Name: "pgcarpool_studies_total", Help: "Times that the database was asked about a form of insert."})
 	m.foldedRows = factory.NewCounter(prometheus.CounterOpts{Name: "pgcarpool_folded_rows_total", Help: "Upserts in committed flushes that were folded into one update for each key."})
 	flushedRows := factory.NewCounterVec(prometheus.CounterOpts{Name: "pgcarpool_flushed_rows_total", Help: "Rows in committed flushes, by how they were sent."}, []string{"encoding"})
+	solo := factory.NewCounterVec(prometheus.CounterOpts{Name: "pgcarpool_solo_rows_total", Help: "Passed rows that were committed one by one on a flush backend, by their check."}, []string{"check"})
+	m.soloLeaders, m.soloFollowers = solo.WithLabelValues("own"), solo.WithLabelValues("shared")
 	for encoding := range flush.Encodings {
 		m.flushedRows[encoding] = flushedRows.WithLabelValues(encoding.String())
 	}

@@ -88,7 +88,7 @@ var inertSettings = []string{
 
 // flushSettings replace the client's own on a flush.
 var flushSettings = []settings.Param{
-	{Name: "plan_cache_mode", Value: "force_generic_plan"},
+	{Name: "plan_cache_mode", Value: flush.GenericPlans},
 	{Name: "jit", Value: "off"},
 	{Name: "enable_seqscan", Value: "off"}, // a plan made while a parent table is small must last
 }

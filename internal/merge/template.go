@@ -52,6 +52,8 @@ type template struct {
 	tenants       atomic.Pointer[template] // the same, with the first schema of this one's path; it is made when needed
 	pathBoundTill instant                  // of a pathless one: until then, no further tenant's is made
 
+	solo soloist
+
 	used      instant      // roughly
 	uses      atomic.Int32 // without a verdict of its own
 	spellings atomic.Int32 // how often it has been added to engine.spellings

@@ -78,8 +78,9 @@ func readReload(p *program, _ *step) error {
 
 // noteLoaded passes on the news of a reload, which the rows' clients must get with their answers.
 func (b *Backend) noteLoaded(value []byte) {
-	if loaded := int64(binary.BigEndian.Uint64(value)); loaded != b.loaded && b.conn.NoteLoaded != nil {
-		b.loaded = loaded
-		b.conn.NoteLoaded(loaded)
+	if loaded := int64(binary.BigEndian.Uint64(value)); loaded != b.loaded {
+		if b.loaded = loaded; b.conn.NoteLoaded != nil {
+			b.conn.NoteLoaded(loaded)
+		}
 	}
 }

@@ -13,11 +13,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
-var setLocal = Statement{SQL: "SELECT WHERE pg_catalog.set_config($1, $2, true) IS NULL", Params: []uint32{pgtype.TextOID, pgtype.TextOID}}
-
-// set changes a setting for the rest of the transaction. A nil value is the login's.
-func (p *program) set(name string, value []byte) { p.call(&setLocal, []byte(name), value) }
-
 func milliseconds(d time.Duration) []byte {
 	return strconv.AppendInt(nil, max(1, d.Milliseconds()), 10)
 }

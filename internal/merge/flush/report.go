@@ -34,15 +34,19 @@ func (p *program) conclude(tables []*Table, onRow func(*program, *step) error) {
 	for _, t := range tables {
 		p.check(t, readStamp)
 	}
-	if slices.ContainsFunc(tables, func(t *Table) bool { return t.notifies }) {
-		// Its commit queues for a lock that only other commits hold. Giving up would send its rows there one by one.
-		p.set("lock_timeout", []byte("0"))
-	}
+	p.awaitNotifiers()
 	if onRow == nil {
 		onRow = readLoaded
 	}
 	at.onRow = onRow
 	p.query(last, at)
+}
+
+// awaitNotifiers lets a commit that notifies queue for the lock that only other such commits hold. Giving up would send its rows there one by one.
+func (p *program) awaitNotifiers() {
+	if slices.ContainsFunc(p.tables, func(t *Table) bool { return t.notifies }) {
+		p.set("lock_timeout", []byte("0"))
+	}
 }
 
 func readLoaded(p *program, _ *step) error {

@@ -161,9 +161,20 @@ func (p *program) enterCommonStyle() {
 		needed = needed || r.styleIn(r.encoding) != Style{}
 	}
 	if needed {
-		p.usualStyle = p.rows[0].Style
-		p.enter(Style{}, step{})
+		p.enterUsualStyle(p.rows[0].Style)
 	}
+}
+
+func (p *program) enterUsualStyle(s Style) {
+	if s == (Style{}) {
+		return
+	}
+	for _, name := range styleNames {
+		if s.value(name) != p.style.value(name) {
+			p.set(name, []byte(s.value(name)))
+		}
+	}
+	p.style, p.usualStyle = s, s
 }
 
 // leaveStyle follows the end of a transaction.

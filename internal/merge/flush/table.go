@@ -145,13 +145,6 @@ func sameColumnRights(facts *catalog.Table) string {
 	return terms.String()
 }
 
-// customPlans is the plan_cache_mode for a row that is searched for, or whose parent is, in a partitioned table. A generic plan would lock every partition.
-const customPlans = "force_custom_plan"
-
-func searchesPartitions(p *plan.Plan) bool {
-	return p.Keyed() && p.Table.Partitioned || slices.ContainsFunc(p.Table.ForeignKeys, func(k catalog.ForeignKey) bool { return k.ParentPartitions > 0 })
-}
-
 // Verified returns when the latest check that passed began.
 func (t *Table) Verified() time.Duration { return time.Duration(t.verified.Load()) }
 

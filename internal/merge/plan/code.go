@@ -190,7 +190,7 @@ func (b *builder) noteSharedCode() {
 		return b.functionOf(t).Effect() == catalog.Transaction || b.feedsClock(b.functionOf(t))
 	})
 	b.sharesCode = b.Shares && (inTrigger || slices.ContainsFunc(b.Names.Functions, catalog.Function.Shares))
-	b.sharesTime = b.sharesCode
+	b.sharesTime = b.sharesCode || b.Solo
 }
 
 // callsShared reports whether asked led to such a function.

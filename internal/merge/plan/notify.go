@@ -25,7 +25,7 @@ func (b *builder) vetNotifications() error {
 	var all []announcement
 	for _, work := range b.works {
 		for _, n := range work.Notifications {
-			if b.plan.Code.Notifies = true; n.Random {
+			if b.plan.Code.Notifies = true; n.Random || b.Solo {
 				continue
 			}
 			tables := b.announced(n)

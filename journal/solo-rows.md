@@ -1,0 +1,53 @@
+# Rows that must have a transaction each
+
+**Problem.** `NEW.updated_at := now()` is the commonest trigger, and most audit tables have `DEFAULT now()`. Such rows passed through. Alone on four cores that ran at 0.28 of direct
+connections, for twice their CPU. In the mixed application they were a tenth of the statements, and about a third of the primary.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Share the time without being asked | Breaks the promise that each row has its own. It stays `share-transaction` |
+| Give each row another `now()` in one transaction | Impossible. The server sets it only when a top-level transaction starts, and never looks for a function in `pg_temp` |
+| Skip the trigger, and do its work | Needs `session_replication_role`, which few roles may set, and which also skips foreign keys |
+| Commit each row asynchronously, and wait once | Another client can read a row that a crash then removes |
+| One such row in each ordinary flush | Judged on paper. They outnumber the flushes, and each would bring its table's check, which costs more than a lease's |
+| A flush for each row, on one backend, with a short check for all but the first | Built. The server paid as much as before |
+| **The same, with up to eight transactions in one round trip** | Chosen |
+
+`carpoolbench run --form touched`, 500 clients, one node, PostgreSQL 18, four busy cores. Builds took turns, for 3 s each.
+
+| Design | Rows a second | The server's µs a row | The node's |
+|---|---|---|---|
+| Passed through | 5,100; 5,500; 6,100 | 267; 249; 251 | 181; 169; 172 |
+| A flush each, with seven statements | 8,700 | 283 | 90 |
+| With three | 8,000; 8,500 | 243; 268 | 101; 101 |
+| Eight to a round trip | 11,400; 10,800 | 177; 168 | 64; 63 |
+| 32 direct connections, earlier | 8,900 | 154 | |
+
+We had expected a backend that keeps to one table to be warm. It is not if it sleeps between rows: the insert took 86 to 101 µs, and 60 in a pipeline.
+pgbench, with the same statements and no proxy, gave the limit: 0.6 to 0.85 of a direct row's CPU. The leaders' checks and the bad rows, which run twice, are the rest.
+That server's commits hardly waited. With a slow disk or a standby, a backend sleeps in each, and less is gained.
+
+## Why a follower needs no check of its table
+
+The first row of a flight, the leader, is an ordinary flush. The others had arrived before its check, so a direct client could have planned them then.
+What is left is that the backend runs something newer. It cannot without reading the catalog, so each follower commits only if these hold:
+
+| Test | Covers |
+|---|---|
+| No page of nine catalogs was read, and no name sought | New bodies, triggers, defaults, types and rights |
+| The backend has heard of no change to a function or a relation | A namesake that ends no plan |
+| The configuration is the same | Defaults and styles |
+| Under 0.9 s have passed | The server zeroes those counts at most once a second, and the leader has made it do so |
+
+The counts only rise, so a change fails all later followers, even if the one that met it failed first for its own row. A client's first row never follows:
+behind a lock it could meet a renamed label in a plan that is not its own.
+
+## When
+
+A form goes solo only from 80 rows a second on a node, and is studied for that only then. A lone row would pay for a whole check.
+Rows still pass through if their time may decide a conflict, if they were held in a pause or a stall, if they are a unit, or if their table is blocked.
+So they do once half of the flush backends are solo: with slow commits each row needs a backend for as long in any case.
+
+They count as passed, since they share no commit. As for any flush, a cancel does not stop a row that was sent, and a backend that is lost in silence leaves up to eight uncertain.
