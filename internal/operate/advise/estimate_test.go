@@ -46,13 +46,14 @@ func TestEachCostLowersTheEstimate(t *testing.T) {
 		return f
 	}
 	passed := with(insert, func(f *Facts) { f.Merges = none })
+	own := with(insert, func(f *Facts) { f.OwnStatement = true })
 	tables, roles := slices.Repeat(Workload{insert}, 500), slices.Repeat(Workload{insert}, 500)
 	for i := range roles {
 		tables[i].Table, roles[i].Table, roles[i].Pool = i, i, i
 	}
 	for name, c := range map[string]struct{ better, worse Workload }{
-		"a merged trigger":       {Workload{insert}, Workload{with(insert, func(f *Facts) { f.RunsCode = true })}},
-		"a statement of its own": {Workload{insert}, Workload{with(insert, func(f *Facts) { f.OwnStatement = true })}},
+		"a merged trigger":       {Workload{own}, Workload{with(own, func(f *Facts) { f.RunsCode = true })}},
+		"a statement of its own": {Workload{insert}, Workload{own}},
 		"no planning to save":    {Workload{with(insert, func(f *Facts) { f.Planned = all })}, Workload{insert}},
 		"a read that is passed":  {Workload{with(insert, func(f *Facts) { f.Writes, f.Rides = false, true })}, Workload{with(passed, func(f *Facts) { f.Writes = false })}},
 		"a passed function":      {Workload{passed}, Workload{with(passed, func(f *Facts) { f.RunsCode = true })}},
