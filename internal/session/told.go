@@ -48,11 +48,11 @@ func mayTellOfCommit(replies []byte) bool {
 			if string(body) != "ROLLBACK\x00" && string(body) != "BEGIN\x00" {
 				return true
 			}
-		case wire.MsgErrorResponse:
+		case wire.MsgErrorResponse, wire.MsgNoticeResponse: // a server warns of its crash
 			if !slices.ContainsFunc(unavailableClasses, func(class []byte) bool { return bytes.Contains(body, class) }) {
 				return true
 			}
-			described = false
+			described = described && replies[0] == wire.MsgNoticeResponse
 		default:
 			return true
 		}

@@ -77,9 +77,11 @@ func (d Doubt) has(b backend.Bookmark) bool {
 // SetAudience names a function that returns what each client was told. It must come before the first dial.
 func (u *Upstream) SetAudience(audience func() []*Told) { u.audience = audience }
 
-// committedSQL leaves out the IDs that no transaction has had yet, for which the server would raise an error.
-const committedSQL = backend.Alike + `SET LOCAL exit_on_error = off; SELECT x FROM unnest('{%s}'::xid8[]) x
-WHERE CASE WHEN x < pg_snapshot_xmax(pg_current_snapshot()) THEN pg_xact_status(x) = 'committed' END`
+// committedSQL adds the latest transactions, whose replies may still be on their way through the node.
+// It leaves out the IDs that none has had yet, for which the server would raise an error.
+const committedSQL = backend.Alike + `SET LOCAL exit_on_error = off; SELECT x FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS int8) horizon,
+unnest('{%s}'::int8[] || ARRAY(SELECT generate_series(greatest(3, horizon - 4096), horizon))) x
+WHERE CASE WHEN x < horizon THEN pg_xact_status(x::text::xid8) = 'committed' END`
 
 // askCommits returns which of the transactions in clients' bookmarks a successor has committed, given how much of the log it shares.
 // Each has written ahead of its bookmark, so a server that has that much gives its ID to no other. After an error there are none.
@@ -90,9 +92,7 @@ func (u *Upstream) askCommits(ctx context.Context, successor *backend.Conn, shar
 			xids = append(xids, strconv.FormatUint(b.XID, 10))
 		}
 	}
-	if slices.Sort(xids); len(xids) == 0 {
-		return nil
-	}
+	slices.Sort(xids)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), u.Config().ConnectTimeout)
 	defer cancel()
 	rows, _ := successor.Insist(ctx, fmt.Sprintf(committedSQL, strings.Join(slices.Compact(xids), ",")))

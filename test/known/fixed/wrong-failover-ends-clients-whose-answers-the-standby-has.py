@@ -28,7 +28,7 @@ def case(site):
     pair.primary.sql("CREATE DATABASE hard", "CREATE ROLE app LOGIN", "CREATE TABLE keys (k int PRIMARY KEY)")
     pair.primary.sql("CREATE TABLE t (v text)", "GRANT ALL ON t TO app", "REVOKE EXECUTE ON FUNCTION pg_current_wal_insert_lsn FROM PUBLIC", database="hard")
     node, merged = pair.node, 'pgcarpool_inserts_total{outcome="merged"'
-    clients = {kind: node.wire() for kind in ("passed", "ridden", "refused", "described", "reset")}
+    clients = {kind: node.wire() for kind in ("passed", "ridden", "refused", "described", "reset", "unit")}
     counted(node, merged, lambda: pair.client.must(INSERT))
     pair.primary.await_check()
     pair.hold_checks()
@@ -40,6 +40,7 @@ def case(site):
     counted(node, 'pgcarpool_reads_total{outcome="merged"', lambda: clients["ridden"].must("SELECT k FROM keys WHERE k = 1"))
     assert [clients["refused"].query("INSERT INTO keys VALUES (1)").ok for _ in range(3)] == [True, False, False]
     assert clients["described"].send(Parse(INSERT), Describe("S"), SYNC).read().ok
+    counted(node, merged, lambda: clients["unit"].must(f"{INSERT}, ('too')"))
     clients["reset"].must("DISCARD ALL")
     pair.client.must(INSERT)
     pair.stall_standby(checked=False)
