@@ -67,6 +67,7 @@ func (all *Accounts) Open(login backend.Login, kind backend.Kind) *Account {
 		a = &Account{all: all, above: Groups{}, byDefaults: map[*backend.Defaults]int{}, byStartup: map[settings.Startup]int{}}
 		a.group = ledger.NewGroup(key, a)
 		all.effects.Step(ledger.Enrol{Group: a.group})
+		a.tendLending(time.Now())
 	}
 	if a.secret.IsZero() && !login.Secret.IsZero() {
 		a.secret = login.Secret

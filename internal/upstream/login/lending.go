@@ -12,8 +12,8 @@ import (
 // backends. A transaction may be refused a later statement, so it is lent one only once they evict each other.
 // The exported methods need no lock. See journal/lent-backends.md.
 type Lending struct {
-	scarce, outnumbered, unfit atomic.Bool
-	lone, longer               demand // of single statements, and of all other transactions
+	scarce, cramped, unfit atomic.Bool
+	lone, longer           demand // of single statements, and of all other transactions
 }
 
 // demand is whether one kind of request is lent backends.
@@ -32,16 +32,16 @@ const (
 	dialsToLend, dialsWithin = 3, 5 * time.Second
 	lendsFor                 = 30 * time.Second
 
-	// Where the sets outnumber the backends, it also begins once a request has waited so long for its set's turn.
-	// Among many nodes turns last for seconds, so the dials would come too seldom.
-	longestWait = 50 * time.Millisecond
+	// Where the sets outnumber the backends, single statements are lent to at once. From so many nodes on transactions
+	// are too, since turns are then long, and those dials would come only after seconds of waiting.
+	manyNodes = 6
 )
 
 // Scarce reports whether the node has too few backends for all sets of parameters.
 func (l *Lending) Scarce() bool { return l.scarce.Load() }
 
-// LendsProfiles reports whether a backend with a new client's parameters would not last until its first statement.
-func (l *Lending) LendsProfiles() bool { return l.Scarce() || l.outnumbered.Load() }
+// LendsProfiles reports whether a backend with a new client's parameters may not last until its first statement.
+func (l *Lending) LendsProfiles() bool { return l.Scarce() || l.cramped.Load() }
 
 func (l *Lending) of(loan ledger.Loan) *demand {
 	if loan == ledger.LoneLoan {
@@ -94,11 +94,13 @@ func (l *Lending) NoteDial(of ledger.Loan, evicts bool, now time.Time) {
 // tendLending follows a change of the clients, the budget or the time.
 func (a *Account) tendLending(now time.Time) {
 	l := &a.advice.Lending
-	l.outnumbered.Store(a.all.startups > a.all.ledger.Limit(ledger.Session))
-	l.scarce.Store(len(a.byStartup) > 1 && a.all.startups*backendsForEachSet > a.all.ledger.Limit(ledger.Session) && !a.group.Limited())
+	backends, fleet := a.all.ledger.Limit(ledger.Session), a.all.ledger.Limits().Nodes >= manyNodes
+	outnumbered := a.all.startups > backends
+	l.cramped.Store(outnumbered || fleet && backends < backendsForEachSet)
+	l.scarce.Store(len(a.byStartup) > 1 && a.all.startups*backendsForEachSet > backends && !a.group.Limited())
 	for _, of := range []ledger.Loan{ledger.LoneLoan, ledger.LongerLoan} {
 		d := l.of(of)
-		if d.used.Swap(false) || l.outnumbered.Load() && (of == ledger.LoneLoan || a.group.AwaitsTurn(of, now) > longestWait) {
+		if d.used.Swap(false) || outnumbered && (of == ledger.LoneLoan || fleet) {
 			d.until = now.Add(lendsFor)
 		}
 		if d.active.Store(l.Scarce() && now.Before(d.until)); d.active.Load() {

@@ -92,22 +92,6 @@ func (g *Group) Waiting(now time.Time) (n int, longest time.Duration) {
 	return n, longest
 }
 
-// AwaitsTurn returns the longest that a request which could take a loan has waited, while its login has a backend only for other startup parameters.
-func (g *Group) AwaitsTurn(loan Loan, now time.Time) (longest time.Duration) {
-	for _, q := range g.queues {
-		if q.requests.Len() == 0 || g.Has(func(s *Slot) bool { return s.kind == q.kind && s.startup == q.startup && s.Works() }) {
-			continue
-		}
-		for r := q.head(); r != nil; r = r.behind {
-			if r.Loan == loan {
-				longest = max(longest, now.Sub(r.arrived))
-				break
-			}
-		}
-	}
-	return longest
-}
-
 // Foresee reports whether a look-up would now find a backend that is ready, and whether there is room for a new one.
 func (l *Ledger) Foresee(r Request, now time.Time) (ready, room bool) {
 	g := r.Group
