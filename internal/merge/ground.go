@@ -2,6 +2,7 @@ package merge
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
@@ -15,19 +16,42 @@ type ground struct {
 	resolved, proved string        // the conditions under which the rest holds
 }
 
+const namesBytes = 8 << 10
+
 func readGround(b *flush.Backend, r recent, ask *catalog.Ask, table *catalog.Table, events catalog.Events) (*ground, error) {
-	const namesBytes = 8 << 10
 	key := fmt.Sprint(table.Fingerprint, table.Name, events, ask.Key())
 	return recall(r, "", key, func() (_ *ground, size int, err error) {
 		g := &ground{table: *table}
-		if g.names, g.resolved, err = resolve(b, r.Query, ask); err == nil {
+		if g.names, g.resolved, err = resolveOnce(b, r, ask); err == nil {
 			g.proved, err = g.names.Prove(b, ask, &g.table, events, r.scope.dialect)
 		}
 		if len(ask.Sources) == 0 { // those have facts of their own
-			size = namesBytes + len(g.resolved) + len(g.proved) + table.Weight()
+			size = len(g.resolved) + len(g.proved) + table.Weight()
+			if g.proved != "" { // or else the names are shared
+				size += namesBytes
+			}
 		}
 		return g, size, err
 	})
+}
+
+// resolveOnce is resolve, whose answer serves all tables if Prove has nothing to add to it.
+func resolveOnce(b *flush.Backend, r recent, ask *catalog.Ask) (*catalog.Names, string, error) {
+	key := ask.Key()
+	if ask.Constraint != "" || len(ask.Qualified) > 0 {
+		key += fmt.Sprint(ask.Table)
+	}
+	g, err := recall(r, "names", key, func() (g ground, size int, err error) {
+		g.names, g.resolved, err = resolve(b, r.Query, ask)
+		if err == nil && len(ask.Sources) == 0 && !slices.ContainsFunc(g.names.Functions, func(f catalog.Function) bool { return f.Coded }) {
+			size = namesBytes + len(g.resolved)
+		}
+		return g, size, err
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	return new(*g.names), g.resolved, nil
 }
 
 // resolve answers ask, and returns a condition under which the answer holds.

@@ -70,7 +70,12 @@ type pooledLease struct {
 }
 
 func (e *Engine) acquire(ctx context.Context, s scope) (pooledLease, error) {
-	r := pool.Request{Class: pool.Flush}
+	return e.acquireFor(ctx, s, 0)
+}
+
+// acquireFor prefers the backend with a process ID.
+func (e *Engine) acquireFor(ctx context.Context, s scope, pid uint32) (pooledLease, error) {
+	r := pool.Request{Class: pool.Flush, Prefer: pid}
 	if level, set := s.settings.Get("synchronous_commit"); strings.EqualFold(level, backend.RemoteApply) {
 		r.Purpose = pool.AwaitReplay
 	} else if set {

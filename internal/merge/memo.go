@@ -41,24 +41,42 @@ type recent struct {
 	now, since time.Duration
 }
 
-// recall returns a kept answer, or else that of ask. It keeps one whose size is not zero, and that must not be changed.
-func recall[T any](r recent, sql, param string, ask func() (_ T, size int, _ error)) (T, error) {
-	q := question{r.scope, r.recoveries, sql, param}
+// kept returns an answer, or nil.
+func (r recent) kept(sql, param string) any {
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.answers == nil || r.now > r.began+memoLasts || r.bytes > memoBytes {
 		r.answers, r.bytes, r.began = map[question]answer{}, 0, r.now
 	}
-	kept := r.answers[q]
-	r.mu.Unlock()
-	if value, ok := kept.value.(T); ok && kept.asked >= r.since {
+	if kept := r.answers[question{r.scope, r.recoveries, sql, param}]; kept.asked >= r.since {
+		return kept.value
+	}
+	return nil
+}
+
+// keep replaces an answer, by none if its size is zero. It must not be changed afterwards.
+func (r recent) keep(sql, param string, value any, size int) {
+	q := question{r.scope, r.recoveries, sql, param}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.answers == nil {
+		r.answers, r.began = map[question]answer{}, r.now
+	}
+	if delete(r.answers, q); size > 0 {
+		r.answers[q], r.bytes = answer{value, r.now}, r.bytes+len(param)+size
+	}
+}
+
+// recall returns a kept answer, or else that of ask, which it keeps.
+func recall[T any](r recent, sql, param string, ask func() (_ T, size int, _ error)) (T, error) {
+	if value, ok := r.kept(sql, param).(T); ok {
 		return value, nil
 	}
 	value, size, err := ask()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if delete(r.answers, q); err == nil && size > 0 {
-		r.answers[q], r.bytes = answer{value, r.now}, r.bytes+len(param)+size
+	if err != nil {
+		size = 0
 	}
+	r.keep(sql, param, value, size)
 	return value, err
 }
 
@@ -66,9 +84,13 @@ func recall[T any](r recent, sql, param string, ask func() (_ T, size int, _ err
 func (r recent) Query(sql, param string) ([]byte, error) {
 	return recall(r, sql, param, func() ([]byte, int, error) {
 		text, err := r.query(sql, param)
-		if string(text) == "null" { // a missing table has no version to compare
-			return text, 0, err
-		}
-		return text, len(text), err
+		return text, sizeOfAnswer(text), err
 	})
+}
+
+func sizeOfAnswer(text []byte) int {
+	if string(text) == "null" { // a missing table has no version to compare
+		return 0
+	}
+	return len(text)
 }

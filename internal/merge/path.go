@@ -117,7 +117,10 @@ func vetPathless(b *flush.Backend, p *plan.Plan, f form, ask *catalog.Ask) (cond
 		named = nil
 	}
 	condition = ask.NoNamesakes(named)
-	holds, err := b.Evaluate(condition)
+	holds := "t"
+	if condition != "true" {
+		holds, err = b.Evaluate(condition)
+	}
 	if err == nil && (holds != "t" || p.ReadsPath) {
 		err = errReadsPath
 	}

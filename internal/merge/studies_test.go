@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
+	"math"
 	"strings"
 	"testing"
+	"time"
 	"unique"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,4 +47,16 @@ func TestPanicInAStudyRefusesOnlyThatForm(t *testing.T) {
 			return err
 		}))
 	})
+}
+
+func TestFlushesYieldOnlyToACrowdOfStudiesThatMoves(t *testing.T) {
+	var s studies
+	const now = time.Minute
+	s.planned.store(now)
+	s.firsts.Store(3)
+	few := s.mostFlights(now)
+	s.firsts.Store(2000)
+	if crowd, stuck := s.mostFlights(now), s.mostFlights(now+time.Second); crowd != 1 || few != math.MaxInt || stuck != math.MaxInt {
+		t.Errorf("%d flights beside a crowd, %d beside a few, and %d beside one that is stuck", crowd, few, stuck)
+	}
 }

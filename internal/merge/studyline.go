@@ -7,6 +7,7 @@ import (
 	"time"
 	"unique"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
@@ -23,7 +24,10 @@ type lineUp struct {
 	study *study
 	scope unique.Handle[scope]
 	table pool.Table
+	name  sqltext.Name // of the table, while another study may read its facts ahead
 	turn  chan *desk
+
+	beingRead bool // by another
 }
 
 // desk is a backend that goes from study to study.
@@ -65,7 +69,7 @@ func (l *studyLine) leave(u *lineUp, d *desk) (handed bool) {
 		return 0
 	}
 	for _, other := range l.waiting {
-		if !slices.Contains(l.running, other.table) &&
+		if !other.beingRead && !slices.Contains(l.running, other.table) &&
 			(next == nil || cmp.Or(follows(other)-follows(next), other.study.wanted.Load()-next.study.wanted.Load()) > 0) {
 			next = other
 		}
@@ -79,4 +83,34 @@ func (l *studyLine) leave(u *lineUp, d *desk) (handed bool) {
 	}
 	next.turn <- d
 	return d != nil
+}
+
+// company returns the tables whose facts a study should read: its own, and those of the next in a long line, which wait until done.
+// It returns nil if that is not worth planning a query.
+func (l *studyLine) company(u *lineUp) (names []sqltext.Name, done func()) {
+	const longLine, most = 32, 24
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if u.name == (sqltext.Name{}) || len(l.waiting) < longLine {
+		return nil, func() {}
+	}
+	var taken []*lineUp
+	names = append(names, u.name)
+	for _, other := range l.waiting {
+		if other.scope != u.scope || other.name == (sqltext.Name{}) {
+			continue
+		} else if known := slices.Contains(names, other.name); !known && len(names) == most {
+			continue
+		} else if !known {
+			names = append(names, other.name)
+		}
+		other.name, other.beingRead, taken = sqltext.Name{}, true, append(taken, other)
+	}
+	return names, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, other := range taken {
+			other.beingRead = false
+		}
+	}
 }

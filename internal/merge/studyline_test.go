@@ -2,9 +2,11 @@ package merge
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
@@ -48,5 +50,31 @@ func TestOrderOfStudies(t *testing.T) {
 			}
 			line.leave(running[0], nil)
 		})
+	}
+}
+
+func TestStudyInALongLineReadsForTheNext(t *testing.T) {
+	var line studyLine
+	lineUpAt := func(n int) *lineUp {
+		return &lineUp{study: new(study), table: pool.Table(n), name: sqltext.Name{Schema: strconv.Itoa(n), Name: "t"}, turn: make(chan *desk, 1)}
+	}
+	first, second := lineUpAt(0), lineUpAt(1)
+	if names, _ := line.company(first); names != nil {
+		t.Errorf("with nobody behind it, a study reads %v ahead", names)
+	}
+	for n := range 40 {
+		line.waiting = append(line.waiting, lineUpAt(2+n))
+	}
+	all := slices.Clone(line.waiting)
+	names, done := line.company(first)
+	if line.leave(second, nil); len(names) < 2 || names[0] != first.name || len(all[len(names)-1].turn) != 1 {
+		t.Errorf("the first for which nobody reads has not had its turn, behind %v", names)
+	}
+	done()
+	if line.leave(first, nil); len(all[0].turn) != 1 {
+		t.Error("the first whose table has been read has not had its turn")
+	}
+	if again, _ := line.company(all[0]); again != nil {
+		t.Errorf("it reads %v again", again)
 	}
 }

@@ -2,7 +2,6 @@
 
 Who meets it: plain use, with a schema for each tenant, after each start or upgrade of a node under load.
 Control: no-merge is *, so that all pass through, and take turns.
-Shows by chance.
 """
 
 import collections
