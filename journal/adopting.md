@@ -35,3 +35,8 @@ A search for repeated runs of six lines found no copied logic outside the tests,
 
 Both were repeated with the settings for role maps, viewers and a second upstream, and a file of `backend-password-dir`. Of 59 variants, 38 gave the same result, one lacked a key on purpose, and 20 were refused with a message that names the cause.
 None was misread. White space around a password is refused with a hint, and not trimmed, since it may be part of it. The repeated runs in `internal` were imports and tables. Some 200 pairs are in the scripts of `test/known`, which each stand alone.
+
+## An upgrade from 0.3.1 under load
+
+Three nodes of `66b5a6c3` each served GORM and 20 pgbench clients, and were upgraded as the manual says. One was then upgraded again. No client had an error, and the table had exactly the 23,976 rows that were confirmed.
+`SHOW SLOW` only warned of the old process, and an older process's exemplars reached `/metrics`. This was one run, by a model that had read the code.
