@@ -17,6 +17,8 @@ The pool gave out the backend that was freed last, so even a few clients changed
 | A call, which preferred its backend already | 355, 365; 110, 115 | 313, 361; 105, 110 |
 
 With it on, a test of a leak could pass because its clients never meet. So the suites run with it off, but for the drivers and for merging on 16 and 17.
+That left the default without any test of sessions. Their short tests now run once more with it on, on one server, for about 2% of CI's processor time, and the race detector's campaign has it on.
+Turning it on for one of the four servers of the known cases would have cost nothing, but some leaks show on one release only.
 
 ## What taking a backend costs
 
