@@ -81,6 +81,11 @@ since only that shows whose transaction an ID is.
 
 The price is that a client whose statement passed through in the primary's last millisecond or so may be ended, though all it saw is there. If the standby stalls first, that holds for the readers since the last health check.
 
+## The crash of one process
+
+A server that recovers from that keeps its start time, so the node took it for the same run and ended nobody. Yet it loses the commits that were only in memory, and a reader outlived one.
+Each login already read where the last recovery had ended. When that rises, clients are now judged as at a failover, with the log shared up to there. A flush's commit was on the disk, so its clients stay.
+
 ## What is left
 
 The seal of a lone server's crash still counts with the flushed log. It takes `pg_last_committed_xact()` for the log's last commit. Two commits can swap those places within microseconds, but the later one would then also have to be

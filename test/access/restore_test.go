@@ -82,7 +82,7 @@ func TestNothingLearntOutlivesACrash(t *testing.T) {
 			"autovacuum": "off", "fsync": "off", "synchronous_commit": "off", "bgwriter_lru_maxpages": "0", "wal_buffers": "16MB",
 		}}, "CREATE TABLE payment (amount int CHECK (amount > 0), payer text)", fmt.Sprintf(release, "'first'", "who"), "CHECKPOINT")
 		proxy := harness.StartProxy(t, s.URL)
-		c := s.admin.Via(proxy.Addr).Dial(t)
+		c, idler := s.admin.Via(proxy.Addr).Dial(t), s.admin.Via(proxy.Addr).Dial(t)
 
 		const ofWriter = " FROM pg_stat_activity WHERE backend_type = 'walwriter'"
 		writer, err := strconv.Atoi(s.admin.Value(t, "SELECT pid"+ofWriter))
@@ -102,6 +102,9 @@ func TestNothingLearntOutlivesACrash(t *testing.T) {
 		})
 
 		inTransaction(t, s.admin, releaseID, fmt.Sprintf(release, "set_config('app.payer', 'third', false)", "set_config('app.tenant', who, false)"))
+		expect(t, "a client that has met the lost definitions", strings.Contains(c.Next(), "57P01"), true)
+		proxy.AwaitReady(t)
+		c = idler
 		c.MustQuery(t, "SELECT sign_in('acme')")
 		expect(t, "the setting that the new function makes", value(c, "SELECT current_setting('app.' || 'tenant', true)"), "acme")
 		expect(t, "the insert", c.Do(harness.Extended(pay, "1")).Code(), "")

@@ -32,8 +32,9 @@ func readBookmark(p *program, _ *step) error {
 	return nil
 }
 
-// bookmarkOf returns that which a transaction has taken.
-func (b *Backend) bookmarkOf(end ending) backend.Bookmark {
-	end.bookmark.Generation = b.conn.Generation
-	return end.bookmark
+// bookmarkOf returns that which a transaction has taken. committed says that it has had rows, and is durable.
+func (b *Backend) bookmarkOf(end ending, committed bool) backend.Bookmark {
+	mark := b.conn.Bookmark("", "")
+	mark.LSN, mark.XID, mark.Horizon, mark.Durable = end.bookmark.LSN, end.bookmark.XID, end.bookmark.Horizon, committed
+	return mark
 }

@@ -171,7 +171,7 @@ func (p *program) follower(place int, lead lead, result *Result) {
 
 func (b *Backend) judgeFollower(r *Row, end ending, result *Result) {
 	if result.Sent = 1; end.committed() {
-		r.Bookmark, end.uncertain = b.bookmarkOf(end), b.vouch(r)
+		r.Bookmark, end.uncertain = b.bookmarkOf(end, true), b.vouch(r)
 	}
 	switch f := end.failure; {
 	case end.uncertain != nil:

@@ -10,10 +10,12 @@ import (
 // Bookmark says how much of the log a server needs, to have all that a transaction and every earlier one has seen or done.
 // By that a client outlives a failover; see journal/evidence-for-staying.md.
 type Bookmark struct {
-	Generation uint64 // of the primary; zero if no backend has given it
-	LSN        uint64 // LogEndSQL, read behind the transaction's statements; zero if there is none
-	XID        uint64 // the transaction's, if it has written and LSN was read ahead of its commit
-	Horizon    uint64 // otherwise HorizonSQL, or zero
+	Generation  uint64 // of the primary; zero if no backend has given it
+	RecoveredTo uint64 // see Conn.RecoveredTo
+	LSN         uint64 // LogEndSQL, read behind the transaction's statements; zero if there is none
+	XID         uint64 // the transaction's, if it has written and LSN was read ahead of its commit
+	Horizon     uint64 // otherwise HorizonSQL, or zero
+	Durable     bool   // the transaction has committed, so the primary's own disk has all of that
 }
 
 const (
@@ -40,15 +42,20 @@ func (c *Conn) NoteBookmarkError(err error) {
 
 // Bookmark takes the texts of LogEndSQL and HorizonSQL, which may be empty.
 func (c *Conn) Bookmark(lsn, horizon string) Bookmark {
-	b := Bookmark{Generation: c.Generation}
+	b := Bookmark{Generation: c.Generation, RecoveredTo: c.RecoveredTo(), LSN: parseLSN(lsn)}
 	if horizon != "" {
 		b.Horizon, _ = strconv.ParseUint(horizon, 10, 64)
 	}
-	if upper, lower, ok := strings.Cut(lsn, "/"); ok {
+	return b
+}
+
+// parseLSN returns 0 for any other text.
+func parseLSN(text string) uint64 {
+	if upper, lower, ok := strings.Cut(text, "/"); ok {
 		high, highErr := strconv.ParseUint(upper, 16, 32)
 		if low, err := strconv.ParseUint(lower, 16, 32); err == nil && highErr == nil {
-			b.LSN = high<<32 | low
+			return high<<32 | low
 		}
 	}
-	return b
+	return 0
 }

@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"math"
+	"strings"
 	"time"
 )
 
@@ -16,6 +18,17 @@ func (c *Conn) readReplayed() error {
 		c.replayed = row[0]
 	}
 	return err
+}
+
+// Untold is the RecoveredTo of a login to which the server does not tell that.
+const Untold = math.MaxUint64
+
+// RecoveredTo returns where the server's last recovery had ended at c's login, or 0 if it has had none.
+func (c *Conn) RecoveredTo() uint64 {
+	if c.replayed == "" {
+		return Untold
+	}
+	return parseLSN(strings.TrimPrefix(c.replayed, "at "))
 }
 
 // Admit takes a new backend of the primary, with that server's generation and cluster, and how often the node has seen commits lost.

@@ -20,12 +20,12 @@ func (p *Pool) Now() primary.Moment {
 	return cmp.Or(primary.Moment(p.stillSince.Load()), p.upstream.Now())
 }
 
-// TellUpTo must come before the replies of a transaction. If those are overtaken by a new primary, their client is judged now.
+// TellUpTo must come before the replies of a transaction. If those are overtaken by a new primary or a crash, their client is judged now.
 func (p *Pool) TellUpTo(client *Told, b backend.Bookmark) {
-	if client.UpTo(b, p.Now()); b.Generation != p.upstream.Generation() {
+	if client.UpTo(b, p.Now()); p.upstream.IsOvertaken(b) {
 		p.mu.Lock()
 		defer p.unlock()
-		if p.upstream.DoubtSince(b.Generation).Covers(client) {
+		if p.upstream.DoubtSince(b).Covers(client) {
 			p.evict(func(m *login.Member) bool { return m.Told == client })
 		}
 	}

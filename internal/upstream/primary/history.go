@@ -37,6 +37,9 @@ type history struct {
 	recovered time.Time // when awaitStandby began
 	rewinds   uint64    // how many primaries have lacked what a check had seen
 
+	recoveredTo, crashes atomic.Uint64 // of the present run; see noteRecovery
+	told                 bool          // a login has shown the first
+
 	checks            atomic.Uint64
 	latest, preceding milestone
 	snapshot          string  // at the latest
@@ -76,19 +79,43 @@ func (u *Upstream) TakeDoubts(planned bool) (doubts []Doubt) {
 	return doubts
 }
 
-// DoubtSince returns that about an earlier generation's replies.
-func (u *Upstream) DoubtSince(generation uint64) Doubt {
+// IsOvertaken reports whether the primary has changed or crashed since a bookmark.
+func (u *Upstream) IsOvertaken(b backend.Bookmark) bool {
+	return b.Generation != u.Generation() || b.RecoveredTo < u.history.recoveredTo.Load()
+}
+
+// DoubtSince returns that about such a one.
+func (u *Upstream) DoubtSince(b backend.Bookmark) Doubt {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if generation+1 != u.Generation() {
+	if u.Generation()-b.Generation+u.history.crashes.Load() > 1 {
 		return Doubt{since: always}
 	}
 	return u.history.lastDoubt
 }
 
+// noteRecovery takes where a login has found the present run's last recovery to end. The crash of one process leaves the start
+// time as it was, yet loses the commits that were not on the disk. It needs u.mu.
+func (h *history) noteRecovery(end uint64) {
+	switch {
+	case end == backend.Untold, h.told && end <= h.recoveredTo.Load():
+		return
+	case !h.told:
+		h.told = true
+		h.recoveredTo.Store(end)
+		return
+	}
+	h.lastDoubt = h.doubtOf(Progress{}, Sighting{}, answer{vouched: Heritage{LSN: end}})
+	h.lastDoubt.inPlace, h.excused = true, false
+	h.doubts, h.snapshot = append(h.doubts, h.lastDoubt), ""
+	h.preceding, h.latest = milestone{}, milestone{lsn: end, flushed: end, before: h.nextMoment()}
+	h.crashes.Add(1)
+	h.recoveredTo.Store(end)
+}
+
 // resume begins the history of a new run, and reports whether that has lost commits which a check had seen. It needs u.mu.
 func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool) {
-	h := &u.history
+	h, was := &u.history, u.history.of.Started
 	h.excused = len(h.doubts) == 0 && (next.Resumed == Resumption{} || p.Position == Position{} || h.isPromoted(*p, seen, next) && h.endsAt(Heritage{next.Resumed.LSN, seen.Settled}))
 	switch h.lastDoubt = (Doubt{}); {
 	case h.of.Started == "", next.Started == h.of.Started && !u.Config().Standby:
@@ -106,6 +133,11 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 	}
 	p.Confirmed, p.Alive = p.Position, time.Now()
 	h.of, h.flushed, h.snapshot, h.senders, h.recovered = next.Run, 0, "", senders{}, time.Time{}
+	if h.crashes.Store(0); next.Started != was {
+		h.told = false
+		h.recoveredTo.Store(0)
+		h.noteRecovery(next.conn.RecoveredTo())
+	}
 	h.received, h.preceding, h.latest = nil, milestone{}, milestone{lsn: next.Resumed.LSN, flushed: next.Resumed.LSN, before: h.nextMoment()}
 	return rewound
 }

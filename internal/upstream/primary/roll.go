@@ -264,6 +264,7 @@ func (u *Upstream) admit(a answer) bool {
 		return false
 	}
 	u.silent.Store(false)
+	u.history.noteRecovery(a.conn.RecoveredTo())
 	u.Admit(a.conn, u.Generation(), u.memory.System, u.history.rewinds)
 	return true
 }

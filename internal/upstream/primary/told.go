@@ -61,6 +61,7 @@ type Doubt struct {
 	since   Moment          // it has all from before this
 	shared  Heritage        // and this
 	commits map[uint64]bool // and the commits of these transactions
+	inPlace bool            // or all that was on the primary's disk
 }
 
 // Covers reports whether a client may have had such a reply.
@@ -71,7 +72,7 @@ func (d Doubt) Covers(t *Told) bool {
 }
 
 func (d Doubt) has(b backend.Bookmark) bool {
-	return d.shared.has(b.LSN, b.Horizon) && (b.XID == 0 || d.commits[b.XID])
+	return d.inPlace && b.Durable || d.shared.has(b.LSN, b.Horizon) && (b.XID == 0 || d.commits[b.XID])
 }
 
 // SetAudience names a function that returns what each client was told. It must come before the first dial.
