@@ -70,7 +70,9 @@ So the node no longer infers. Each reply has a *bookmark*, and at a failover the
 | Each reader's whole snapshot | Rejected on paper. The successor cannot tell a transaction that had aborted from one whose commit it lacks |
 
 My wrong guess was that a quiet server's log ends where its standby's does. Reads write it too, when they prune a page or set a hint under checksums, and nothing flushes that for up to 15 s.
-An old test lost an idle client so. A bookmark therefore also has its snapshot's `xmax`, and each sighting of a standby its `xmin`: it has replayed the end of every transaction before that. Either of the two measures will do.
+An old test lost an idle client so. A bookmark therefore also has the next transaction ID, and each sighting of a standby its `xmin`: it has replayed the end of every transaction before that. Either of the two measures will do.
+At first I took the snapshot's `xmax`, which leaves out open transactions. A model that read it drew one value of a sequence twice on one connection: its `nextval` had logged nothing, and rested on another's open transaction.
+A prepared transaction slipped through likewise. So the log that a successor needs now stands still only while no writer is open.
 
 Replies without a bookmark count as before, by the health checks. So a new source of replies ends too many clients, and never too few. Three sources say better: the node's own answers tell of nothing,
 a kept description of the moment when a study first found its types, and a reply that a new primary has overtaken is judged when it leaves.
@@ -79,7 +81,8 @@ The names of standbys, quorums, the count of stray commits and the `SHOW` behind
 Now `*`, `ANY 1 (a, b)` with a silent member and an asynchronous standby all keep the clients whose commits the successor has. After a crash the node waits for a synchronous standby to follow even with `track_commit_timestamp`,
 since only that shows whose transaction an ID is.
 
-The price is that a client whose statement passed through in the primary's last millisecond or so may be ended, though all it saw is there. If the standby stalls first, that holds for the readers since the last health check.
+The price is that a client whose statement passed through in the primary's last millisecond or so may be ended, though all it saw is there. If the standby stalls first while writers wait for it, that holds for all readers since.
+The campaign's stricter judge found two needless endings: a unit's result had dropped its bookmark, and a crashing server's warning counted as telling of a commit.
 
 ## The crash of one process
 
@@ -88,5 +91,6 @@ Each login already read where the last recovery had ended. When that rises, clie
 
 ## What is left
 
-The seal of a lone server's crash still counts with the flushed log. It takes `pg_last_committed_xact()` for the log's last commit. Two commits can swap those places within microseconds, but the later one would then also have to be
-asynchronous, the server's last, and still in memory at the crash. No bookmark is judged by that seal.
+A lone server with `track_commit_timestamp` has no bookmarks, and its seal still counts with the flushed log, if no writer was open at the check. That takes `pg_last_committed_xact()` for the last record that matters.
+Two commits can swap those places within microseconds, and a rollback can follow it. But that record must also have stayed in memory from before a health check until the crash, where the server writes it within 0.2 s.
+Demanding the whole log would end all readers after any crash of a quiet server.

@@ -20,14 +20,14 @@ func (p *program) takeBookmark() {
 
 func readBookmark(p *program, _ *step) error {
 	v := p.values
-	if len(v) != 3 || len(v[0]) != 8 || len(v[1]) != 8 || v[2] != nil && len(v[2]) != 8 {
+	if len(v) != 3 || len(v[0]) != 8 || len(v[1]) != 4 || v[2] != nil && len(v[2]) != 8 {
 		return errMismatch
 	}
 	b := &p.current.bookmark
 	if b.LSN = binary.BigEndian.Uint64(v[0]); v[2] != nil {
 		b.XID = binary.BigEndian.Uint64(v[2])
 	} else {
-		b.Horizon = binary.BigEndian.Uint64(v[1])
+		b.Horizon = backend.HorizonOf(int32(binary.BigEndian.Uint32(v[1])))
 	}
 	return nil
 }

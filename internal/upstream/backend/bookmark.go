@@ -14,16 +14,20 @@ type Bookmark struct {
 	RecoveredTo uint64 // see Conn.RecoveredTo
 	LSN         uint64 // LogEndSQL, read behind the transaction's statements; zero if there is none
 	XID         uint64 // the transaction's, if it has written and LSN was read ahead of its commit
-	Horizon     uint64 // otherwise HorizonSQL, or zero
+	Horizon     uint64 // otherwise a HorizonOf, or zero
 	Durable     bool   // the transaction has committed, so the primary's own disk has all of that
 }
 
 const (
 	// LogEndSQL includes what is not on the disk yet, since a commit can be seen before that.
 	LogEndSQL = "pg_catalog.pg_current_wal_insert_lsn()"
-	// HorizonSQL is past the IDs of all transactions that have ended. It serves on a quiet server, whose reads log what no standby gets for seconds.
-	HorizonSQL = "pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot())"
+	// HorizonSQL gives the next transaction ID, for HorizonOf. It serves on a quiet server, whose reads log what no standby gets for seconds.
+	// The open transactions count, since a sequence's values can rest on what one has logged. Only a transaction's first call of age is up to date.
+	HorizonSQL = "pg_catalog.age('3'::pg_catalog.xid)"
 )
+
+// HorizonOf returns a number that is not zero, and whose lower half is that ID.
+func HorizonOf(age int32) uint64 { return 1<<32 | uint64(uint32(age)+3) }
 
 // WantBookmarks says that the primary has a standby, which could show that it has them.
 func (d *Dialer) WantBookmarks() { d.commits.bookmarks.Store(true) }
@@ -43,8 +47,10 @@ func (c *Conn) NoteBookmarkError(err error) {
 // Bookmark takes the texts of LogEndSQL and HorizonSQL, which may be empty.
 func (c *Conn) Bookmark(lsn, horizon string) Bookmark {
 	b := Bookmark{Generation: c.Generation, RecoveredTo: c.RecoveredTo(), LSN: parseLSN(lsn)}
-	if horizon != "" {
-		b.Horizon, _ = strconv.ParseUint(horizon, 10, 64)
+	if horizon == "" {
+		return b
+	} else if age, err := strconv.ParseInt(horizon, 10, 32); err == nil {
+		b.Horizon = HorizonOf(int32(age))
 	}
 	return b
 }

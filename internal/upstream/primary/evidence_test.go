@@ -43,7 +43,7 @@ func TestClientsStayOnlyOnEvidence(t *testing.T) {
 		"one with another slot":             {Sighting{Slot: "slot_c"}, promoted(200), always, 0},
 		"a newer one with that slot":        {Sighting{Standby: true, Slot: "slot_b"}, server("b", 2, 200, -time.Second, seals{}), always, 0},
 	} {
-		h := &history{of: old, senders: fed, preceding: milestone{100, 11, preceding, first, 100}, latest: milestone{200, 21, latest, second, 190}}
+		h := &history{of: old, senders: fed, milestones: []milestone{{100, 11, preceding, first, 100, true}, {200, 21, latest, second, 190, true}}}
 		if got := h.doubtOf(Progress{Alive: alive}, one.seen, one.next); got.since != one.since || got.shared.LSN != one.shared {
 			t.Errorf("%s: %+v, want moment %d and %d of the log", name, got, one.since, one.shared)
 		}
@@ -76,6 +76,25 @@ func TestClientIsEndedUnlessTheSuccessorHasAllThatItWasTold(t *testing.T) {
 		told.UpTo(one.bookmark, one.marked)
 		if told.AsOf(one.unmarked); d.Covers(&told) != one.ended || (Doubt{}).Covers(&told) {
 			t.Errorf("%s: ended is %t", name, !one.ended)
+		}
+	}
+}
+
+func TestOnlyAQuietServersLogMayGrowUnneeded(t *testing.T) {
+	for name, one := range map[string]struct {
+		first, second milestone
+		needs         uint64
+	}{
+		"reads have logged":          {milestone{horizon: 5, quiet: true}, milestone{horizon: 5, quiet: true}, 100},
+		"a writer has come and gone": {milestone{horizon: 5, quiet: true}, milestone{horizon: 6, quiet: true}, 200},
+		"one is still open":          {milestone{horizon: 5}, milestone{horizon: 5}, 200},
+		"it has ended":               {milestone{horizon: 5}, milestone{horizon: 5, quiet: true}, 200},
+	} {
+		var h history
+		one.first.lsn, one.second.lsn = 100, 200
+		h.pass(one.first, 100)
+		if h.pass(one.second, 100); h.latest().lsn != one.needs {
+			t.Errorf("%s: %+v", name, h.milestones)
 		}
 	}
 }

@@ -24,7 +24,8 @@ type milestone struct {
 	lsn, horizon uint64
 	before       Moment
 	seal         commitSeal
-	flushed      uint64 // the part of that log which was on the disk
+	sealed       uint64 // how much of the log a server needs that has the seal
+	quiet        bool   // no transaction that has written was open
 }
 
 // history follows the primary's commits from one health check to the next.
@@ -40,17 +41,17 @@ type history struct {
 	recoveredTo, crashes atomic.Uint64 // of the present run; see noteRecovery
 	told                 bool          // a login has shown the first
 
-	checks            atomic.Uint64
-	latest, preceding milestone
-	snapshot          string  // at the latest
-	doubts            []Doubt // see TakeDoubts
-	lastDoubt         Doubt   // about the present run
-	excused           bool    // a planned switchover lifts that
+	checks     atomic.Uint64
+	milestones []milestone // since the run began; see pass
+	snapshot   string      // at the latest
+	doubts     []Doubt     // see TakeDoubts
+	lastDoubt  Doubt       // about the present run
+	excused    bool        // a planned switchover lifts that
 }
 
 // progressSQL also says whether no transaction that has written is still open, as one is that waits for a standby.
 const progressSQL = `SELECT lsn OPERATOR(pg_catalog.-) '0/0', xmax, pg_catalog.age(xmin::pg_catalog.xid) OPERATOR(pg_catalog.=) 0, s,
-` + backend.LogEndSQL + ` OPERATOR(pg_catalog.-) '0/0'
+` + backend.LogEndSQL + ` OPERATOR(pg_catalog.-) '0/0', ` + backend.HorizonSQL + `
 FROM pg_catalog.pg_current_wal_flush_lsn() lsn, pg_catalog.pg_current_snapshot() s,
 pg_catalog.pg_snapshot_xmin(s) xmin, pg_catalog.pg_snapshot_xmax(s) xmax`
 
@@ -108,7 +109,7 @@ func (h *history) noteRecovery(end uint64) {
 	h.lastDoubt = h.doubtOf(Progress{}, Sighting{}, answer{vouched: Heritage{LSN: end}})
 	h.lastDoubt.inPlace, h.excused = true, false
 	h.doubts, h.snapshot = append(h.doubts, h.lastDoubt), ""
-	h.preceding, h.latest = milestone{}, milestone{lsn: end, flushed: end, before: h.nextMoment()}
+	h.beginAt(end)
 	h.crashes.Add(1)
 	h.recoveredTo.Store(end)
 }
@@ -138,7 +139,8 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 		h.recoveredTo.Store(0)
 		h.noteRecovery(next.conn.RecoveredTo())
 	}
-	h.received, h.preceding, h.latest = nil, milestone{}, milestone{lsn: next.Resumed.LSN, flushed: next.Resumed.LSN, before: h.nextMoment()}
+	h.received = nil
+	h.beginAt(next.Resumed.LSN)
 	return rewound
 }
 
@@ -156,8 +158,8 @@ func (h *history) sharedWith(p Progress, seen Sighting, next answer) Heritage {
 // Their clients are ended, so whatever proves more of a successor belongs here.
 func (h *history) doubtOf(p Progress, seen Sighting, next answer) Doubt {
 	d := Doubt{since: always, shared: h.sharedWith(p, seen, next), commits: next.commits}
-	for _, m := range []milestone{h.preceding, h.latest} {
-		if d.shared.has(m.lsn, m.horizon) || m.flushed <= next.Resumed.LSN && slices.Contains(next.seals.commits, m.seal) {
+	for _, m := range h.milestones {
+		if d.shared.has(m.lsn, m.horizon) || m.sealed <= next.Resumed.LSN && slices.Contains(next.seals.commits, m.seal) {
 			d.since = m.before
 		}
 	}
@@ -174,18 +176,46 @@ func (h *history) isPromoted(p Progress, seen Sighting, next answer) bool {
 func (h *history) endsAt(next Heritage) bool {
 	const checkpoint, file = 1 << 10, 16 << 20
 	lsn, nextFile := next.LSN, h.flushed-h.flushed%file+file
-	return next.has(h.latest.lsn, h.latest.horizon) && (lsn < h.flushed+checkpoint || nextFile <= lsn && lsn < nextFile+checkpoint)
+	return next.has(h.latest().lsn, h.latest().horizon) && (lsn < h.flushed+checkpoint || nextFile <= lsn && lsn < nextFile+checkpoint)
 }
 
 func (m Memory) slotOf(r Report) string { return cmp.Or(r.Slot, m.sighting(r.Run).Slot) }
 
-// pass takes what a check has read. While no transaction ends, the log that a successor needs does not grow.
-func (h *history) pass(m milestone, snapshot string) {
-	if snapshot == h.snapshot {
-		h.latest.before = m.before
-	} else {
-		h.preceding, h.latest, h.snapshot = h.latest, m, snapshot
+func (h *history) beginAt(lsn uint64) { h.milestones = []milestone{{lsn: lsn, before: h.nextMoment()}} }
+
+func (h *history) latest() (m milestone) {
+	if n := len(h.milestones); n > 0 {
+		m = h.milestones[n-1]
 	}
+	return m
+}
+
+// lastSeals returns those of the latest milestones that differ in that.
+func (h *history) lastSeals() (seals []commitSeal) {
+	for _, m := range slices.Backward(h.milestones) {
+		if len(seals) < 2 && !slices.Contains(seals, m.seal) {
+			seals = append(seals, m.seal)
+		}
+	}
+	return seals
+}
+
+// mostMilestones outlast a minute or two in which a standby gets nothing.
+const mostMilestones = 256
+
+// pass takes what a check has read, and how much of the log was on the disk. While no transaction writes, what a successor needs does not grow,
+// and what is not on the disk may be only what reads have logged.
+func (h *history) pass(m milestone, flushed uint64) {
+	n, last := len(h.milestones), h.latest()
+	if n > 0 && last.quiet && m.quiet && last.horizon == m.horizon {
+		m.lsn, h.milestones = last.lsn, h.milestones[:n-1]
+	} else if n == mostMilestones {
+		h.milestones = slices.Delete(h.milestones, 1, 2)
+	}
+	if m.sealed = m.lsn; m.quiet {
+		m.sealed = min(m.lsn, flushed)
+	}
+	h.milestones = append(h.milestones, m)
 }
 
 // advance takes what a check has read. While writers are at work, only the log up to the check before is sure to be acknowledged.
@@ -212,7 +242,7 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 			u.log.Warn("cannot read the position in the log, so a crash or failover outside a pause disconnects all clients")
 		})
 		return nil
-	case len(rows) != 1 || len(rows[0]) != 5:
+	case len(rows) != 1 || len(rows[0]) != 6:
 		return backend.ErrShape
 	}
 	var q questions
@@ -223,13 +253,14 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if h := &u.history; q.err == nil && c.Generation == u.Generation() && moment > h.latest.before {
+	if h := &u.history; q.err == nil && c.Generation == u.Generation() && moment > h.latest().before {
 		if senders.pids != h.senders.pids {
 			h.attached = began
 		}
 		u.memory.Alive, h.received, h.senders = began, nil, senders
 		h.advance(&u.memory.Position, now, row[2] == "t" && row[3] != h.snapshot)
-		h.pass(milestone{end, now.XID, moment, seal, now.LSN}, row[3])
+		h.pass(milestone{lsn: end, horizon: c.Bookmark("", row[5]).Horizon, before: moment, seal: seal, quiet: row[2] == "t"}, now.LSN)
+		h.snapshot = row[3]
 	}
 	return q.err
 }

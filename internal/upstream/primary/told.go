@@ -53,7 +53,7 @@ type Heritage struct {
 
 // has reports whether that includes all that could be seen at an end of the log and a horizon, of which either may be zero.
 func (h Heritage) has(lsn, horizon uint64) bool {
-	return 0 < lsn && lsn <= h.LSN || 0 < horizon && horizon <= h.Horizon
+	return 0 < lsn && lsn <= h.LSN || horizon != 0 && h.Horizon != 0 && int32(uint32(h.Horizon-horizon)) >= 0 // as the server compares IDs
 }
 
 // Doubt says which replies may have told of a commit that a new primary lacks. Its zero value is none.

@@ -110,7 +110,7 @@ func (u *Upstream) read(c *backend.Conn, a *answer, by caller) (err error) {
 	}
 	u.mu.Lock()
 	m, inUse, appointed := u.memory, u.uses(a.Run), u.appointed
-	sought := []commitSeal{u.history.preceding.seal, u.history.latest.seal}
+	sought := u.history.lastSeals()
 	u.mu.Unlock()
 	switch {
 	case unwanted != nil && u.Config().Standby:
