@@ -31,7 +31,10 @@ func (c *Checker) look(db *schema.Database) (others lease.Reads) {
 	if !c.mayLook() {
 		return c.takeLook(db, nil, nil, sent)
 	}
-	rows, err := c.ask(func() { c.Execute(lease.Names, relay.Asked()) })
+	rows, err := c.ask(func() {
+		c.Execute(lease.OwnPath, relay.Asked())
+		c.Execute(lease.Names, relay.Asked())
+	})
 	return c.takeLook(db, rows, err, sent)
 }
 
@@ -88,7 +91,7 @@ func (c *Checker) stampsHold(db *schema.Database, others lease.Reads, asciiSafe 
 		return false
 	}
 	rows, _ := c.ask(func() {
-		c.Execute(lease.Unhindered, relay.Asked())
+		c.Execute(lease.OwnPath, relay.Asked())
 		c.Execute(lease.Stamp, relay.Asked(), args...)
 	})
 	return len(rows) > 0 && c.stamps.Take(args, rows[0])

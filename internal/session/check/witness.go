@@ -46,6 +46,7 @@ func (c *Checker) recount(db *schema.Database) (others lease.Reads, row []string
 		return others, nil
 	}
 	rows, err := c.ask(func() {
+		c.Execute(lease.OwnPath, relay.Asked())
 		c.Execute(lease.Names, relay.Asked())
 		c.Execute(lease.Settled, relay.Asked())
 		c.Execute(lease.Recount, relay.Asked())

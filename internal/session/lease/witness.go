@@ -12,18 +12,19 @@ import (
 
 const attributesIndex, statisticsIndex = 2659, 3379
 
-// ownPathSQL is Unhindered under a path that never changes, and is not NULL.
+// ownPathSQL is Unhindered under a path that never changes, and is not NULL. The server analyses a prepared statement anew
+// under each other path, so without it each change of tenant would cost that for all of the node's.
 const ownPathSQL = "pg_catalog.concat(pg_catalog.set_config('jit', 'off', true), pg_catalog.set_config('lock_timeout', '10', true), " +
 	"pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true))"
 
-// OwnPath or Settled comes ahead of Recount.
+// OwnPath comes ahead of Names, Stamp, Settled and Recount.
 var OwnPath = Statement{53, "SELECT WHERE " + ownPathSQL + " IS NULL"}
 
 // Settled gives true if the backend has heard of each change of a schema that others could see before.
 // A commit is visible before other backends are told of it, but keeps its locks until they are.
-var Settled = Statement{50, fmt.Sprintf(`SELECT CASE WHEN %s IS NOT NULL AND NOT EXISTS (SELECT FROM pg_catalog.pg_lock_status()
+var Settled = Statement{50, fmt.Sprintf(`SELECT CASE WHEN NOT EXISTS (SELECT FROM pg_catalog.pg_lock_status()
 WHERE pg_catalog.oideq(relation, '%d') AND pg_catalog.texteq(mode, 'RowExclusiveLock')) THEN %s IS NULL END`,
-	ownPathSQL, pgNamespace, catalog.HearSQL)}
+	pgNamespace, catalog.HearSQL)}
 
 // The columns of Recount's row.
 const (
