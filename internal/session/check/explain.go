@@ -56,9 +56,14 @@ func (c *Checker) takeLook(db *schema.Database, rows [][]string, err error, sent
 
 // explainReads is for an idle backend that has read definitions since its mark. It reports whether those were only of relations, and of schemas that have not changed.
 func (c *Checker) explainReads(db *schema.Database, asciiSafe bool) (onlyRelations bool) {
-	others, row := c.recount(db)
+	settles := c.schemas.lately
+	others, row := c.recount(db, settles)
 	onlySchemas := others != c.others && lease.DifferInSchemasOnly(c.others, others)
-	c.schemas.watched = c.schemas.watched || onlySchemas
+	if c.schemas.lately = onlySchemas; onlySchemas {
+		if c.schemas.watched, c.schemas.met = true, c.schemas.met+1; !settles {
+			_, row = c.recount(db, true)
+		}
+	}
 	switch onlyRelations = others != "" && others == c.others || onlySchemas && c.schemas.since < c.began; {
 	case onlyRelations:
 		if c.rereadAt = c.quietSince; onlySchemas {

@@ -3,6 +3,7 @@ package check
 import (
 	"encoding/json"
 	"slices"
+	"strconv"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -20,6 +21,16 @@ type schemas struct {
 	analysed string       // lease.Recount, by its last row
 	watched  bool         // it has had to explain reads of some
 	refused  bool         // by the server
+
+	lately bool // its last explanation was of such reads
+	met    int  // how many have been since it loaded them all
+	pages  int  // of their catalog
+}
+
+// isLoadDue reports whether explaining single schemas has cost as much as loading all would.
+func (s *schemas) isLoadDue() bool {
+	const least, mostPages = 4, 1024
+	return s.met >= least+s.pages && s.pages <= mostPages
 }
 
 func (s *schemas) take(row []string) {
@@ -38,34 +49,48 @@ func (c *Checker) queueWatch() {
 	}
 }
 
-// recount is look, for schemas too. It also returns the row of lease.Recount, if there is one.
-func (c *Checker) recount(db *schema.Database) (others lease.Reads, row []string) {
+// recount is look, and also returns the row of lease.Recount, if there is one. Only if it settles does it show that no schema has changed.
+func (c *Checker) recount(db *schema.Database, settles bool) (others lease.Reads, row []string) {
 	s, sent := &c.schemas, plain.Now()
 	if !c.mayLook() || s.refused {
 		others, s.since = c.look(db), plain.Now()
 		return others, nil
 	}
+	loads, settled, takesSettled := settles && s.isLoadDue(), !settles, relay.Asked()
+	takesSettled.Takes = func(row []string) {
+		settled = row[0] == "t"
+		s.pages, _ = strconv.Atoi(row[1])
+	}
 	rows, err := c.ask(func() {
 		c.Execute(lease.OwnPath, relay.Asked())
 		c.Execute(lease.Names, relay.Asked())
-		c.Execute(lease.Settled, relay.Asked())
+		if loads {
+			c.Execute(lease.LoadSchemas, relay.Asked())
+		}
+		if settles {
+			c.Execute(lease.Settled, takesSettled)
+		}
 		c.Execute(lease.Recount, relay.Asked())
 	})
 	if s.refused = schema.IsDenial(err); s.refused {
 		err = nil // the next look tells whether that is refused too
 	}
-	if others = c.takeLook(db, rows, err, sent); len(rows) < 3 || rows[1][0] != "t" {
+	if others = c.takeLook(db, rows, err, sent); len(rows) == 2 && settled {
+		row = rows[1]
+		s.take(row)
+	} else {
 		s.since = plain.Now()
-		return others, nil
 	}
-	s.take(rows[2])
-	return others, rows[2]
+	if loads {
+		s.met, s.rereadAt = 0, s.since
+	}
+	return others, row
 }
 
 // schemasStay follows a late verification. It reports whether that has seen the schemas which the transaction saw.
 func (c *Checker) schemasStay(db *schema.Database) bool {
 	c.Line.Reads = "" // its own reads are counted too
-	c.recount(db)
+	c.recount(db, true)
 	return c.schemas.since < c.began && c.verifiedSince(c.schemas.since)
 }
 

@@ -20,11 +20,15 @@ const ownPathSQL = "pg_catalog.concat(pg_catalog.set_config('jit', 'off', true),
 // OwnPath comes ahead of Names, Stamp, Settled and Recount.
 var OwnPath = Statement{53, "SELECT WHERE " + ownPathSQL + " IS NULL"}
 
-// Settled gives true if the backend has heard of each change of a schema that others could see before.
+// Settled gives true if the backend has heard of each change of a schema that others could see before, and then the pages of their catalog.
 // A commit is visible before other backends are told of it, but keeps its locks until they are.
 var Settled = Statement{50, fmt.Sprintf(`SELECT CASE WHEN NOT EXISTS (SELECT FROM pg_catalog.pg_lock_status()
-WHERE pg_catalog.oideq(relation, '%d') AND pg_catalog.texteq(mode, 'RowExclusiveLock')) THEN %s IS NULL END`,
-	pgNamespace, catalog.HearSQL)}
+WHERE pg_catalog.oideq(relation, '%d') AND pg_catalog.texteq(mode, 'RowExclusiveLock')) THEN %s IS NULL END,
+pg_catalog.int84div(pg_catalog.pg_relation_size('%[1]d'::pg_catalog.oid::pg_catalog.regclass, 'main'), 8192)`, pgNamespace, catalog.HearSQL)}
+
+// LoadSchemas has the backend read each schema by its name and by its OID. A page of them costs about as much as Settled.
+var LoadSchemas = Statement{55, `SELECT FROM pg_catalog.pg_namespace
+WHERE pg_catalog.concat(pg_catalog.has_schema_privilege(pg_catalog.to_regnamespace(pg_catalog.quote_ident(nspname::pg_catalog.text))::pg_catalog.oid, 'USAGE')) IS NULL`}
 
 // The columns of Recount's row.
 const (

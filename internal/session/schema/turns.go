@@ -8,11 +8,11 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
-// turns has sessions read a database's definitions one at a time, and each for those that wait behind it.
+// turns has sessions read a database's definitions mostly one at a time, and each for those that wait behind it.
 // After DDL they all want the same ones, and thousands of tenants want one each. Either way a query serves the whole line.
 type turns struct {
 	mu    sync.Mutex
-	busy  bool
+	busy  int
 	taken uint64
 	line  []*waiter
 }
@@ -26,7 +26,9 @@ type waiter struct {
 
 const (
 	maxRiders = 128
-	patience  = 200 * time.Millisecond
+	// So many in line have repaid a query's start, and get a further turn, up to maxTurns.
+	worthATurn, maxTurns = 8, 3
+	patience             = 200 * time.Millisecond
 )
 
 // take waits for other sessions' look-ups, unless those are stuck. It returns the wants that the caller should take along, and
@@ -34,7 +36,7 @@ const (
 func (t *turns) take(want plain.Want, rides bool) (others []plain.Want, end func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.busy {
+	if !t.hasRoom() {
 		want.Verdicts = slices.Clone(want.Verdicts)
 		w := &waiter{want: want, rides: rides, wake: make(chan struct{})}
 		if t.line = append(t.line, w); !t.await(w) {
@@ -43,8 +45,9 @@ func (t *turns) take(want plain.Want, rides bool) (others []plain.Want, end func
 		} else if !w.turn {
 			return nil, nil
 		}
+	} else {
+		t.busy++
 	}
-	t.busy = true
 	t.taken++
 	var riders []*waiter
 	t.line = slices.DeleteFunc(t.line, func(w *waiter) bool {
@@ -56,6 +59,8 @@ func (t *turns) take(want plain.Want, rides bool) (others []plain.Want, end func
 	})
 	return others, func() { t.end(riders) }
 }
+
+func (t *turns) hasRoom() bool { return t.busy == 0 || t.busy < maxTurns && len(t.line) >= worthATurn }
 
 // await lets go of the lock meanwhile. It reports false if one turn has lasted for too long.
 func (t *turns) await(w *waiter) bool {
@@ -80,7 +85,8 @@ func (t *turns) end(riders []*waiter) {
 	for _, w := range riders {
 		close(w.wake)
 	}
-	if t.busy = len(t.line) > 0; t.busy {
+	if t.busy--; len(t.line) > 0 && t.hasRoom() {
+		t.busy++
 		t.line[0].turn = true
 		close(t.line[0].wake)
 		t.line = slices.Delete(t.line, 0, 1)
