@@ -64,3 +64,8 @@ A lone commit with the standby added 2.05 ms to a round trip, and 100 clean rows
 | The primary is killed under 3 nodes, and its standby is promoted 2.2 s later | 1,219 uncertain, of which 380 were stored, and 17 refused | Rows flowed within a second of the promotion. The p99 was normal after 10 s |
 
 So the work to do is, in order: open no backends while commits wait for the log, drain a backlog at the bulk rate, keep `COPY` at a distance, and stop counting a wait for the network as load.
+
+## The second question
+
+Written first. Nodes now open few backends in a stall, keep a table's rows in one statement, bound a backlog's claims, spread a burst of replies and lend backends at once. Each helped on one machine.
+Do they end the long tail where the standby's link and the interfaces' queues are real, and do a hundred nodes hold the load? The cluster is the same, and the hundred share its sixteen machines.
