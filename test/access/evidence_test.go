@@ -86,3 +86,18 @@ func TestFailoverOfThreeMembersEndsClientsOnlyIfTheSuccessorMayLackACommit(t *te
 		})
 	}
 }
+
+func TestOneOfManyNodesKeepsItsConnectionAtAStandbyAndSeesItPromoted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localpg.Options{HBA: []string{"host all all all trust", "host replication all all trust"}})
+	standby := startStandby(t, s)
+	for i := range 40 {
+		s.admin.With("application_name", fmt.Sprintf("pgcarpool node 0 other%d holds 1 claims 0", i)).Dial(t)
+	}
+	proxy := harness.StartProxy(t, hostsURL(s.Addr, standby.Addr))
+	harness.Eventually(t, "a later look on the same connection", func() bool {
+		return superuserAt(standby.Addr).Value(t, "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'pgcarpool' AND query_start > backend_start + '1.4s' AND state = 'idle'") == "1"
+	})
+	harness.Must(t, standby.Promote(t.Context()))
+	harness.Eventually(t, "the node to stop", func() bool { return strings.Contains(proxy.Objection(), "both take writes") })
+}

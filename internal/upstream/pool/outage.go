@@ -18,6 +18,8 @@ import (
 // monitored is the pool as a primary.Node.
 type monitored struct{ *Pool }
 
+func (p monitored) Nodes() int { return p.node.Nodes() }
+
 // OwnLoginWrites asks once in each pause, since no client of this process may have logged in to that database.
 func (p monitored) OwnLoginWrites() bool {
 	p.mu.Lock()

@@ -30,7 +30,7 @@ func (u *Upstream) mayBeNewcomer(address string) bool {
 
 // scout asks one other host while the primary is in use. Where it matters, works checks the primary once that host has answered.
 // It chooses nothing: a rival fails the next check, and the outage that follows calls the roll.
-func (u *Upstream) scout(ctx context.Context, address string, paused bool, works func() bool) {
+func (u *Upstream) scout(ctx context.Context, address string, nodes int, paused bool, works func() bool) {
 	r := u.newRoll(u.ownCaller(), paused)
 	defer r.close()
 	i := slices.IndexFunc(r.answers, func(a answer) bool { return a.Address == address })
@@ -38,7 +38,7 @@ func (u *Upstream) scout(ctx context.Context, address string, paused bool, works
 		return
 	}
 	before := u.Memory().Progress // which a standby that keeps pace has reached when it answers
-	r.answers[i] = u.visit(ctx, address, r.by)
+	r.answers[i] = u.lookAt(ctx, address, nodes)
 	r.answers[0].Report = Report{Run: u.Memory().Run, State: Late}
 	other, m := r.answers[i], u.Memory()
 	doubtful := other.State == Writable || other.State == Standby && m.sighting(other.Run).Follows != m.Started
