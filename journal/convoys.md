@@ -99,3 +99,32 @@ Left to try: the idle 15%, and fewer system calls by `io_uring`. In `orm` each t
 ## What went wrong
 
 A convoy whose forms were all refused waited for the replies to its set-up, which had no Sync behind it. That held a backend for good. The tests of convoys all passed. The old session scripts, played with every read merged, ran out of backends at once.
+
+## Few clients, pipelines and lent backends
+
+**Up to eight reads under one Sync ride together.** They are one transaction, so they must have one `now()`, keep their locks, and run in order.
+
+| Option | Verdict |
+|---|---|
+| One after another, each in its own convoy | Simple, but DDL could come between two, and their times would differ |
+| A new kind of read, with several statements | Every step of a convoy would need two forms |
+| **Ordinary reads, which the lane tries to keep together** (chosen) | A convoy runs its reads by stages. The rider alone checks that all were answered by one convoy, in order and under `READ COMMITTED`, and otherwise passes through |
+
+With 200 pgbench clients and three reads in each pipeline, on four busy cores, 2,470, 2,240 and 2,290 pipelines a second became 7,840, 10,410 and 10,840. The server's µs for one fell from 315 to 50, and the node's from 185 to 51.
+
+**A client on [lent backends](lent-backends.md) rides too.** Its lane's driver has simply made the lent settings. A convoy already confirms each proof before any answer, so it only has to refuse what could reset one. A client whose pool is scarce and does not yet lend still passes through, since only leases show the pool when to begin. The gain was not measured.
+
+**A docked client's read rides without a crowd,** if its lane has `convoy-from` clients. A convoy for one read cost the server 88 µs and the node 78, and a lease 128 and 101, in one run each.
+
+**24 clients still get about half of PgBouncer's rate,** for a target of 0.9. They wait for each answer, so only a request's latency counts: 0.28 ms through PgBouncer. On an 8-core primary:
+
+| Design | Thousand reads a second | Median, ms | µs of the server, and the node |
+|---|---|---|---|
+| **As it is** | 29.4, 29.0, 29.0 | 0.79 | 28, 50 |
+| Four convoys may leave without waiting for work ([patch](eager-convoys.patch)) | 35.0, 35.5, 34.2 | 0.65 | 52, 64 |
+| Each leaves at once; one run, on a host that withheld cores | 32.8 | 0.66 | 88, 78 |
+| Clients dock from 8 reads on; likewise | 27.3 | 0.85 | 27, 43 |
+| All pass through; likewise | 30.6 | 0.68 | 128, 101 |
+
+The second gains a fifth, and a tenth with 100 clients. But it nearly doubles the server's work, and lost a third or more where the cores were busy. The node cannot tell those two cases apart by a round trip, since waking an idle core takes as long as waiting for a busy one. So it was left out.
+With a convoy or a lease for each read, the CPU on its path is 260 to 310 µs, the client's included. That alone is PgBouncer's whole latency.

@@ -28,6 +28,8 @@ Three nodes ran at once, on the same two cores and under one load of reference r
 The instruction gains twice as much, since nothing waits for it: it spent 1.5 to 2.4 µs on a row's 200 lines, where loads spend 3.0 to 3.8. **It was left out,** because it needs assembly, and the system is to be written in Go.
 That design also found the ciphers by reflection on `crypto/tls`'s private fields. Without that, four or five misses stay in each TLS row.
 
+With 4,000 clients for each node, plain loads saved 5 to 18%. But 1,000 clients that read back to back lost by them, since their memory is still cached. So only a client that has been silent for 15 ms is prefetched.
+
 We had expected plain loads to do nearly as well, and the whole to save 15 µs. But much of the flat profile is cold code, not cold data.
 
 | Not built | Why |

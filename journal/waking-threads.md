@@ -1,5 +1,7 @@
 # Waking the node's threads
 
+The rests that were chosen here have [since been removed](where-a-nodes-time-goes.md#a-rows-waits).
+
 ## The problem
 
 A row cost a node 38 µs when the server was saturated, and 67 at 70,000 rows/s, where the rows were the same. [Profiles](node-cpu.md) had shown no function of ours above 2%, and a busy test machine showed no difference at all:

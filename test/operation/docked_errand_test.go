@@ -1,6 +1,7 @@
 package operation
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/test/harness"
@@ -36,4 +37,22 @@ func TestErrandsAreAnsweredInTheDock(t *testing.T) {
 		return int(c.Metrics(t).Sum("pgcarpool_docked_connections")) == len(c.clients)
 	})
 	play(harness.Query("DEALLOCATE s"), prepare, prepare)
+}
+
+func TestDockedClientsReadRidesWithoutACrowd(t *testing.T) {
+	t.Parallel()
+	c := dock(t, newSite(t))
+	stored := 0
+	harness.Eventually(t, "reads that come one at a time to be merged", func() bool {
+		c.park(t)
+		c.console.Exec(t, "RESUME")
+		for _, client := range c.clients {
+			wantCode(t, client.Receive(), "")
+		}
+		stored += len(c.clients)
+		for _, client := range c.clients {
+			wantRows(t, client.MustQuery(t, "SELECT count(*) FROM events"), strconv.Itoa(stored))
+		}
+		return c.Metrics(t).Sum("pgcarpool_reads_total", `outcome="merged"`) > 0
+	})
 }

@@ -42,6 +42,7 @@ type Conn struct {
 	// While docked.
 	readable atomic.Bool
 	evicted  atomic.Bool
+	cold     atomic.Bool   // its last input came after a long silence
 	heard    time.Duration // when the dock last had an event of it
 	worker   Worker
 	unsent   []byte

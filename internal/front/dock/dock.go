@@ -20,11 +20,27 @@ type Dock struct {
 	crew     crew
 	spreader spreader
 	done     chan struct{}
+	began    time.Time
+
+	glances struct {
+		mu    sync.Mutex // Close keeps it
+		last  time.Duration
+		sight sight
+	}
 
 	mu     sync.Mutex
 	berths []*Conn // by descriptor; it never shrinks
 	docked int
 }
+
+// mostEvents is how many one look takes.
+const mostEvents = 256
+
+// coldAfter is the silence after which a client's memory is prefetched. That of a busier one is still in some cache, and would only cost time.
+const coldAfter = 15 * time.Millisecond
+
+// glanceEvery is the least time between two glances.
+const glanceEvery = 200 * time.Microsecond
 
 // event says that a socket has input, or has been closed by its peer.
 type event struct {
@@ -38,17 +54,17 @@ func New() (*Dock, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make a poller for clients: %w", err)
 	}
-	d := &Dock{poller: p, done: make(chan struct{})}
-	d.spreader.crew, d.spreader.began = &d.crew, time.Now()
+	d := &Dock{poller: p, done: make(chan struct{}), began: time.Now()}
+	d.crew.glance, d.spreader.crew, d.spreader.began = d.glance, &d.crew, d.began
 	go d.watch()
 	return d, nil
 }
 
 // Close stops the Dock. No connection may be docked.
 func (d *Dock) Close() {
-	d.poller.stop()
-	<-d.done
+	d.glances.mu.Lock()
 	d.poller.close()
+	<-d.done
 	d.crew.close()
 }
 
@@ -62,42 +78,58 @@ func (d *Dock) Len() int {
 func (d *Dock) watch() {
 	defer close(d.done)
 	var ready []*Conn
-	var pace pace
-	for began := time.Now(); ; {
+	for {
 		events := d.poller.wait()
 		if events == nil {
 			return
 		}
-		now := time.Since(began)
-		pace.look(now)
-		ready = ready[:0]
-		d.mu.Lock()
-		for _, e := range events {
-			if c := d.berths[e.fd]; c != nil {
-				prefetch.Load(prefetch.Of(&c.state), prefetch.Of(&c.heard))
-			}
-		}
-		for _, e := range events {
-			// An event may be left from a descriptor's last owner. That only costs the new one a look.
-			if c := d.berths[e.fd]; c != nil {
-				pace.note(now - c.heard)
-				if c.heard = now; c.notice(e) {
-					ready = append(ready, c)
-				}
-			}
-		}
-		d.mu.Unlock()
+		ready = d.hear(events, ready[:0])
 		d.serve(ready)
 		clear(ready)
-		if left := now + pace.rest() - time.Since(began); left > 0 && len(events) <= 2*gathered {
-			d.poller.rest(left)
+	}
+}
+
+// hear takes the events of a look. It appends the connections that the caller must have served.
+func (d *Dock) hear(events []event, ready []*Conn) []*Conn {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Since(d.began)
+	for _, e := range events {
+		if c := d.berths[e.fd]; c != nil {
+			prefetch.Load(prefetch.Of(&c.state), prefetch.Of(&c.heard))
 		}
 	}
+	for _, e := range events {
+		// An event may be left from a descriptor's last owner. That only costs the new one a look.
+		if c := d.berths[e.fd]; c != nil {
+			c.cold.Store(now-c.heard > coldAfter)
+			if c.heard = now; c.notice(e) {
+				ready = append(ready, c)
+			}
+		}
+	}
+	return ready
+}
+
+// glance is the look of a crew that has a backlog, and appends the connections that the caller must serve. The runtime runs watch only on a thread
+// that has nothing to do. So all replies would go out first, then all requests be read, and then the node would idle until the server has answered.
+func (d *Dock) glance(ready []*Conn) []*Conn {
+	g := &d.glances
+	if !g.mu.TryLock() {
+		return ready
+	}
+	defer g.mu.Unlock()
+	now := time.Since(d.began)
+	for due := now-g.last >= glanceEvery; due; { // it leaves none, since a look that comes during another may find nothing
+		events := d.poller.look(&g.sight)
+		g.last, ready, due = now, d.hear(events, ready), len(events) == mostEvents
+	}
+	return ready
 }
 
 // serve does a look's work itself if that is little, since waking a thread for it would cost as much.
 func (d *Dock) serve(ready []*Conn) {
-	if len(ready) > 2*gathered {
+	if len(ready) > 3*shift {
 		d.crew.add(ready...)
 		return
 	}

@@ -266,3 +266,57 @@ func TestEveryKickOfABurstIsServed(t *testing.T) {
 	}
 	stays.Wait()
 }
+
+// The loop that watches the sockets is held up in a worker, as it is by the runtime while all threads are busy.
+func TestCrewWithABacklogHearsInput(t *testing.T) {
+	d := newDock(t)
+	var entered, stays sync.WaitGroup
+	holding, heard := make(chan struct{}), make(chan struct{})
+	dockOne := func(onInput func()) (*Conn, net.Conn) {
+		c, peer := connect(t, d)
+		entered.Add(1)
+		enter := sync.OnceFunc(entered.Done)
+		stays.Go(func() {
+			_ = stay(c, func() bool {
+				if n, _ := c.Read(make([]byte, 2)); n > 0 {
+					onInput()
+				}
+				enter()
+				return true
+			})
+		})
+		return c, peer
+	}
+	holder, holders := dockOne(func() {
+		close(holding)
+		<-heard
+	})
+	hearer, hearers := dockOne(func() { close(heard) })
+	conns := []*Conn{holder, hearer}
+	for range 3 * backlog {
+		c, _ := dockOne(nil)
+		conns = append(conns, c)
+	}
+	entered.Wait()
+	_, _ = holders.Write([]byte{0})
+	<-holding
+	_, _ = hearers.Write([]byte{0})
+	for done := false; !done; {
+		var kicked []*Conn
+		for _, c := range conns[2:] {
+			if c.mark() == resting {
+				kicked = append(kicked, c)
+			}
+		}
+		d.crew.add(kicked...)
+		select {
+		case <-heard:
+			done = true
+		case <-time.After(time.Millisecond):
+		}
+	}
+	for _, c := range conns {
+		c.Close()
+	}
+	stays.Wait()
+}

@@ -9,10 +9,9 @@ import (
 )
 
 // A lost event would hang this test.
-func TestInputIsHeardBeforeInAndAfterARest(t *testing.T) {
+func TestInputIsHeardBeforeAndInAWait(t *testing.T) {
 	p, err := newPoller()
 	must(t, err)
-	defer p.close()
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
 	must(t, err)
 	defer unix.Close(pair[0])
@@ -23,7 +22,7 @@ func TestInputIsHeardBeforeInAndAfterARest(t *testing.T) {
 		sent := make(chan error)
 		time.AfterFunc(time.Duration(draws.IntN(200))*time.Microsecond, func() { _, err := unix.Write(pair[1], []byte{0}); sent <- err })
 		if length := draws.IntN(300) - 100; length > 0 {
-			p.rest(time.Duration(length) * time.Microsecond)
+			time.Sleep(time.Duration(length) * time.Microsecond)
 		}
 		if events := p.wait(); len(events) != 1 || events[0] != (event{fd: pair[0]}) {
 			t.Fatalf("got %v", events)
@@ -32,8 +31,7 @@ func TestInputIsHeardBeforeInAndAfterARest(t *testing.T) {
 		_, err := unix.Read(pair[0], make([]byte, 1))
 		must(t, err)
 	}
-	p.stop()
-	if p.rest(time.Hour); p.wait() != nil {
-		t.Error("it goes on after a stop")
+	if p.close(); p.wait() != nil {
+		t.Error("it goes on after its close")
 	}
 }

@@ -4,7 +4,6 @@ package dock
 
 import (
 	"errors"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,12 +14,14 @@ const (
 	pollClosed = unix.POLLHUP
 )
 
-type poller struct{}
+type (
+	poller struct{}
+	sight  struct{}
+)
 
-func newPoller() (*poller, error)  { return &poller{}, nil }
-func (*poller) add(int) error      { return errors.ErrUnsupported }
-func (*poller) remove(int)         {}
-func (*poller) close()             {}
-func (*poller) stop()              {}
-func (*poller) rest(time.Duration) {}
-func (*poller) wait() []event      { return nil }
+func newPoller() (*poller, error)   { return &poller{}, nil }
+func (*poller) add(int) error       { return errors.ErrUnsupported }
+func (*poller) remove(int)          {}
+func (*poller) close()              {}
+func (*poller) look(*sight) []event { return nil }
+func (*poller) wait() []event       { return nil }

@@ -139,7 +139,9 @@ func (c *Conn) mark() int32 {
 func serveAll(conns []*Conn) {
 	for few := range slices.Chunk(conns, shift) {
 		for _, c := range few {
-			prefetch.Load(prefetch.Of(c))
+			if c.cold.Load() {
+				prefetch.Load(prefetch.Of(c))
+			}
 		}
 		for _, c := range few {
 			c.needs.Load()
@@ -173,7 +175,9 @@ func (c *Conn) serve() {
 }
 
 func (c *Conn) noteNeeds() {
-	c.needs.Clear()
+	if c.needs.Clear(); !c.cold.Load() {
+		return
+	}
 	if c.worker.Footprint(&c.needs) && c.tls != nil {
 		c.needs.Add(c.input)
 	}
