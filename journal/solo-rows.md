@@ -47,7 +47,10 @@ behind a lock it could meet a renamed label in a plan that is not its own.
 ## When
 
 A form goes solo only from 80 rows a second on a node, and is studied for that only then. A lone row would pay for a whole check.
-Rows still pass through if their time may decide a conflict, if they were held in a pause or a stall, if they are a unit, or if their table is blocked.
+Rows still pass through if their time may decide a conflict, if they are a unit, or if their table is blocked.
 So they do once half of the flush backends are solo: with slow commits each row needs a backend for as long in any case.
+
+Solo flights first kept to the node's bound on flushes. With a quarter of the rows solo, those then waited 520 ms and the others 35. The bound works by making commits larger, which theirs cannot be, so they no longer count.
+Rows that had waited a second also went back to their sessions, to be judged late. On an overloaded server that was nearly half of them, at twice the cost. The plan now judges that.
 
 They count as passed, since they share no commit. As for any flush, a cancel does not stop a row that was sent, and a backend that is lost in silence leaves up to eight uncertain.

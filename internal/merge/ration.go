@@ -68,6 +68,12 @@ func (r *ration) add() {
 	r.flying++
 }
 
+func (r *ration) count() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.flying
+}
+
 func (r *ration) whole() int { return max(1, int(math.Round(r.quota))) }
 
 // tryEnter counts a flight if it may begin now, and otherwise returns the longest that it should wait to ask again.

@@ -63,12 +63,22 @@ func (c *Client) orSolo(t *template, refused *verdict) *verdict {
 	if (!v.usable() || v.expired(e, now)) && e.studies.affordable(now) {
 		e.startStudy(twin, now)
 	}
-	// Where commits are slow, rows need a backend each in any case, and must leave some to those that share one.
-	if !v.usable() || v.shape == nil || v.shape.table.isBlocked(now) || c.request.retyped(v.description) || e.soloFlights.Load() > e.load.flights.Load()/2 {
+	if !v.usable() || v.shape == nil || v.shape.table.isBlocked(now) || c.request.retyped(v.description) || e.soloFlights.count() >= e.mostSoloFlights() {
 		return refused
 	}
 	c.soloFor = refused.refusal
 	return v
+}
+
+// mostSoloFlights leaves backends to the rows that share a commit. Where commits are slow, further rows may as well pass through.
+func (e *Engine) mostSoloFlights() int { return 1 + int(e.load.flights.Load())/2 }
+
+// ration returns what counts the queue's flights. Fewer solo ones would have no larger commits, so their rows would only wait.
+func (q *queue) ration() *ration {
+	if q.key.part == solo {
+		return &q.engine.soloFlights
+	}
+	return &q.engine.load.ration
 }
 
 // countOutcome tells the metrics about a statement that has ended.
@@ -153,9 +163,4 @@ func (f *flight) followOnce(t *table) (sent bool) {
 	}
 	f.inFlight = nil
 	return len(results) > 0
-}
-
-// isLateSolo reports whether a solo row has been held for so long that its session must judge that.
-func (f *flight) isLateSolo(r *row) bool {
-	return r.shape.Plan.Solo && f.engine.Weigh(f.engine.now()-r.arrived).Harm == Bunched
 }

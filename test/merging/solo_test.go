@@ -66,3 +66,37 @@ func TestBusyRowsThatSeeTheirTransactionGetOneEach(t *testing.T) {
 		}
 	})
 }
+
+// A flush cannot set a solo row's time back, and only a session refuses one that is late.
+func TestRowsGoSoloUnlessTheirTimeMayDecide(t *testing.T) {
+	schema := []string{
+		"CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF NEW IS DISTINCT FROM OLD THEN NEW.at := now(); END IF; RETURN NEW; END'",
+		"CREATE FUNCTION guard() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF OLD.at > now() THEN NEW.v := OLD.v; END IF; RETURN NEW; END'",
+	}
+	for table, of := range map[string][2]string{"stamped": {"k", "stamp"}, "guarded": {"k", "guard"}, "timed": {"k, at", "stamp"}} {
+		schema = append(schema, fmt.Sprintf(`CREATE TABLE %[1]s (k int, v int, at timestamptz(1), PRIMARY KEY (%[2]s)); INSERT INTO %[1]s SELECT generate_series(0, 99), 0, now();
+			CREATE TRIGGER t BEFORE INSERT OR UPDATE ON %[1]s FOR EACH ROW EXECUTE FUNCTION %[3]s()`, table, of[0], of[1]))
+	}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		c := s.crowd(s.proxied(), 16)
+		solo := func(sql string) float64 {
+			before := s.metrics()
+			expectCodes(t, c.send(200, func(n int) harness.Step { return harness.Extended(sql, n%100, n) }), nil)
+			s.awaitStudies()
+			return s.metrics().Since(before).Sum("pgcarpool_solo_rows_total")
+		}
+		harness.Eventually(t, "updates and upserts to go solo", func() bool {
+			for _, sql := range []string{
+				"UPDATE guarded SET v = $2, at = now() WHERE k = $1",
+				"UPDATE stamped SET v = $2 WHERE k = $1 AND at < now()",
+				"INSERT INTO timed (k, v) VALUES ($1, $2) ON CONFLICT DO NOTHING",
+			} {
+				if n := solo(sql) + solo(sql); n > 0 {
+					t.Fatalf("%s: %v rows have gone solo", sql, n)
+				}
+			}
+			const update, upsert = "UPDATE stamped SET v = $2 WHERE k = $1", "INSERT INTO stamped (k, v) VALUES ($1, $2) ON CONFLICT (k) DO UPDATE SET v = $2"
+			return solo(update)+solo(update) > 0 && solo(upsert)+solo(upsert) > 0
+		})
+	})
+}

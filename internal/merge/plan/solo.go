@@ -3,6 +3,8 @@ package plan
 import (
 	"slices"
 	"strings"
+
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 // A row that would see that its transaction is shared can still be flushed in one of its own. Its now() and its transaction's ID
@@ -20,8 +22,23 @@ func (b *builder) finishSolo() {
 	if p.Solo = b.Solo; !p.Solo {
 		return
 	}
-	if p.Code == nil || !b.Names.Lasting || p.Code.Drops || p.Hazard != nil || p.AtArrival || len(p.Compares) > 0 {
+	if p.Code == nil || !b.Names.Lasting || b.lateSoloMayLose() {
 		b.note(refuse("", "it runs no function whose plans last, or its time may decide a conflict"))
 	}
 	p.OwnOnly, p.Guards = true, GuardValues // a bad row rolls back no other
+}
+
+// lateSoloMayLose reports whether a key, a guard or a trigger could tell rows apart by their times. vetTimedWrites has looked at what functions write.
+func (b *builder) lateSoloMayLose() bool {
+	p := &b.plan
+	readsStoredTime := func(work *plain.Work) bool {
+		return slices.ContainsFunc(work.Consulted, func(name string) bool { return b.columns[name] != nil && b.columns[name].mayTakeTime() })
+	}
+	switch {
+	case p.Hazard != nil, p.AtArrival, len(p.Compares) > 0, p.Code.Drops:
+		return true
+	case b.Insert.Call != nil:
+		return !b.sharesCode // its arguments may have the time
+	}
+	return p.Conflict != NoClause && (slices.ContainsFunc(b.works, readsStoredTime) || !p.Keyed() && slices.ContainsFunc(b.Table.Keys, b.timeMayDecide))
 }
