@@ -46,7 +46,7 @@ func (c *Conn) noteCustom(s settings.Set) {
 // StartedWith reports whether c has a setting from its startup parameters, its role or its database.
 func (c *Conn) StartedWith(name string) bool {
 	_, given := c.Startup.Settings().Get(name)
-	_, isDefault := c.Defaults.set.Get(name)
+	_, isDefault := c.Defaults.Set().Get(name)
 	return given || isDefault
 }
 

@@ -25,7 +25,7 @@ func (d *Dialer) PartialDateStyle(login Login) (deciding settings.Startup, parti
 		return name != settings.Options && settings.FoldName(name) != settings.DateStyle
 	})
 	if len(params) == 0 && login.Defaults != nil {
-		if value, set := login.Defaults.set.Get(settings.DateStyle); set {
+		if value, set := login.Defaults.Set().Get(settings.DateStyle); set {
 			params[settings.DateStyle] = value
 		}
 	}

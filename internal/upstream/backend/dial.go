@@ -91,7 +91,7 @@ func (d *Dialer) dialRoute(ctx context.Context, t *target, h host, login Login, 
 			if err := d.inspect(c, login, kind); err != nil {
 				return err
 			}
-			_, c.blind = c.Defaults.set.Overlay(settings.WholeStartup(startup).Settings()).Get(settingReadOnly)
+			_, c.blind = c.Defaults.Set().Overlay(settings.WholeStartup(startup).Settings()).Get(ReadOnlyDefault)
 			c.blind = c.blind && !t.standby
 			if err := vet(c); err != nil {
 				return err

@@ -1,7 +1,6 @@
 package backend
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -11,17 +10,17 @@ import (
 // Hidden returns the settings that a client takes from the server's configuration, but that a later default of its role or
 // database hides on c. So c was given them as they were at a time, and follows no reload.
 func (c *Conn) Hidden(login Login) (given settings.Set, at time.Time) {
-	if login.Defaults == nil || login.Defaults.set == c.Defaults.set {
+	if login.Defaults == nil || login.Defaults.Set() == c.Defaults.Set() {
 		return given, at
 	}
 	own := login.Startup.Settings()
 	for name, value := range login.Defaults.Restoring(c.Defaults).All() {
-		_, hadDefault := login.Defaults.set.Get(name)
+		_, hadDefault := login.Defaults.Set().Get(name)
 		if _, isOwn := own.Get(name); !hadDefault && !isOwn && name != settings.Role {
 			given = given.With(name, value)
 		}
 	}
-	return given, cmp.Or(login.Defaults.values.Load(), &values{}).readAt
+	return given, login.Defaults.ReadAt()
 }
 
 const configuredSQL = `SELECT COALESCE((SELECT reset_val FROM pg_catalog.pg_show_all_settings() WHERE pg_catalog.lower(name) = $1),

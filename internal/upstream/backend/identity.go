@@ -1,6 +1,11 @@
 package backend
 
-import "github.com/pgcarpool/pgcarpool/internal/pg/wire"
+import (
+	"context"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/defaults"
+)
 
 // TellsIdentity reports whether the server has SYSTEM_USER, which alone tells a login by ident from one by trust.
 func (c *Conn) TellsIdentity() bool { return c.Version >= 160000 }
@@ -16,4 +21,19 @@ func (c *Conn) readIdentity() error {
 		return nil
 	}
 	return err
+}
+
+// Defaults is what a login started with at one time.
+type Defaults = defaults.Defaults
+
+// Role returns the OID of the role that c has logged in as.
+func (c *Conn) Role() string { return c.Defaults.Role() }
+
+// Database returns the OID of the database that c has logged in to.
+func (c *Conn) Database() string { return c.Defaults.Database() }
+
+// HasRole reports whether the role of some defaults is still there, by whatever name.
+func (c *Conn) HasRole(ctx context.Context, d *Defaults) bool {
+	rows, err := c.Script(ctx, Alike+"SELECT "+d.Role()+"::oid::regrole::text <> '"+d.Role()+"'") // an absent one prints as its OID
+	return err == nil && len(rows) == 1 && rows[0][0] == "t"
 }

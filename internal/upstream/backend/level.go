@@ -68,7 +68,7 @@ func (d *Dialer) dialDurably(login Login, kind Kind, params settings.Set, dial f
 	if err != nil {
 		return nil, err
 	}
-	own, hasOwn := c.Defaults.set.Get(settingLevel)
+	own, hasOwn := c.Defaults.Set().Get(settingLevel)
 	if level := durableLevel(cmp.Or(own, c.atLogin.level)); level != guess {
 		c.Quit()
 		if c, err = dial(params.With(settingLevel, level)); err != nil {

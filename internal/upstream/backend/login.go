@@ -26,7 +26,7 @@ func startupParams(t *target, login Login, further settings.Set, silence time.Du
 	maps.Copy(params, transport.SilenceParams(silence))
 	maps.Copy(params, socketCheck)
 	if t.standby { // a backend tells of a promotion only after its next statement
-		params[settingReadOnly] = "on"
+		params[ReadOnlyDefault] = "on"
 	}
 	for name, value := range t.params {
 		delete(params, settings.FoldName(name))

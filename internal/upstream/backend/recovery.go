@@ -33,7 +33,8 @@ func (c *Conn) RecoveredTo() uint64 {
 
 // Admit takes a new backend of the primary, with that server's generation and cluster, and how often the node has seen commits lost.
 func (d *Dialer) Admit(c *Conn, generation uint64, system string, rewinds uint64) {
-	c.Generation, c.Defaults.system, c.Defaults.rewinds = generation, system, rewinds
+	c.Generation = generation
+	c.Defaults.Place(system, rewinds)
 	d.admitted.Store(true)
 	d.noteReplayed(c)
 }

@@ -1,8 +1,8 @@
-package backend
+// Package defaults keeps what a login started with, and says how a later backend can start alike.
+package defaults
 
 import (
 	"cmp"
-	"context"
 	"regexp"
 	"strconv"
 	"strings"
@@ -24,6 +24,20 @@ type Defaults struct {
 	values    atomic.Pointer[values]
 }
 
+// New returns the defaults of a role in a database, both given by their OIDs.
+func New(role, database string, superuser bool, set settings.Set) *Defaults {
+	return &Defaults{role: role, database: database, superuser: superuser, set: set}
+}
+
+// Place notes their cluster, and how often the node has seen that lose commits. It must come before they are shared.
+func (d *Defaults) Place(system string, rewinds uint64) { d.system, d.rewinds = system, rewinds }
+
+// Set returns what ALTER ROLE and ALTER DATABASE had set.
+func (d *Defaults) Set() settings.Set { return d.set }
+
+// ReadAt returns when their values were read, or zero.
+func (d *Defaults) ReadAt() time.Time { return cmp.Or(d.values.Load(), &values{}).readAt }
+
 // values is what a backend had in effect at its start.
 type values struct {
 	settable  settings.Set // all that a later backend is given, if their defaults change
@@ -31,14 +45,15 @@ type values struct {
 	readAt    time.Time    // they have the effect of each reload that the node had noted by then
 }
 
-// valuesSQL returns the rows for readValues. It costs a millisecond, so only Internal backends run it. Two settings decide
+// ValuesSQL returns the rows for TakeValues. It costs a millisecond, so only Internal backends run it. Two settings decide
 // whether triggers fire and rights are checked, so no backend is better than one with another value.
-const valuesSQL = `SELECT name, reset_val, settable, context <> 'user' FROM pg_catalog.pg_show_all_settings(),
+const ValuesSQL = `SELECT name, reset_val, settable, context <> 'user' FROM pg_catalog.pg_show_all_settings(),
 LATERAL (SELECT context = 'user' OR name IN ('session_replication_role', 'lo_compat_privileges')
   OR context = 'superuser' AND pg_catalog.has_parameter_privilege(name, 'SET')) s (settable)
 WHERE settable OR name LIKE '%.%' ORDER BY pg_catalog.lower(name) COLLATE "C"`
 
-func readValues(rows [][]string, at time.Time) *values {
+// TakeValues takes the rows of ValuesSQL, which was sent at a time.
+func (d *Defaults) TakeValues(rows [][]string, at time.Time) {
 	var settable, protected strings.Builder
 	for _, row := range rows {
 		pair := settings.FoldName(row[0]) + "\x00" + row[1] + "\x00"
@@ -49,7 +64,7 @@ func readValues(rows [][]string, at time.Time) *values {
 			protected.WriteString(pair)
 		}
 	}
-	return &values{settings.FromPairs(settable.String()), settings.FromPairs(protected.String()), at}
+	d.values.Store(&values{settings.FromPairs(settable.String()), settings.FromPairs(protected.String()), at})
 }
 
 // Same reports whether backends with d and with other start alike.
@@ -84,12 +99,6 @@ func (d *Defaults) SameLogin(other *Defaults) bool {
 // SameDatabase reports whether the two are of one database, and not of others that have had the same name.
 func (d *Defaults) SameDatabase(other *Defaults) bool {
 	return d.database == other.database && d.SameCluster(other)
-}
-
-// RoleExists asks c whether d's role is still there, by whatever name.
-func (d *Defaults) RoleExists(ctx context.Context, c *Conn) bool {
-	rows, err := c.Script(ctx, Alike+"SELECT "+d.role+"::oid::regrole::text <> '"+d.role+"'") // an absent one prints as its OID
-	return err == nil && len(rows) == 1 && rows[0][0] == "t"
 }
 
 // SameCluster reports whether the two are not known to be of different clusters, or from before and after a loss of commits.
@@ -154,13 +163,13 @@ func (d *Defaults) Settle(earlier *Defaults) (settled bool) {
 	return true
 }
 
-// Learn keeps the values in effect on c, which has started with d. They change when the server reloads.
-func (d *Defaults) Learn(c *Conn) {
-	v := c.Defaults.values.Load()
+// Learn keeps the values that a backend has read, which has started with d. They change when the server reloads.
+func (d *Defaults) Learn(read *Defaults) {
+	v := read.values.Load()
 	if v == nil {
 		return
 	}
-	if d.set != c.Defaults.set { // some are only the old ones, given back
+	if d.set != read.set { // some are only the old ones, given back
 		v = &values{v.settable, v.protected, cmp.Or(d.values.Load(), &values{}).readAt}
 	}
 	d.values.Store(v)
@@ -174,7 +183,7 @@ func (d *Defaults) FencedBy(current *Defaults) bool {
 
 // ReadOnly reports whether the role or the database makes transactions read-only.
 func (d *Defaults) ReadOnly() bool {
-	value, _ := d.set.Get(settingReadOnly)
+	value, _ := d.set.Get("default_transaction_read_only")
 	return isOn(value)
 }
 
@@ -182,8 +191,6 @@ func isOn(value string) bool {
 	value = strings.ToLower(value)
 	return value == "on" || value != "" && strings.ContainsAny(value[:1], "ty1") // the server has checked it, and takes any prefix
 }
-
-const settingReadOnly = "default_transaction_read_only"
 
 // Restoring returns the startup parameters that make a login start with d, though its defaults are now current.
 // RESET then returns to d too. A setting that the role may not make cannot be restored.
@@ -214,13 +221,7 @@ func (d *Defaults) Restoring(current *Defaults) (params settings.Set) {
 	return params
 }
 
-// keepsVital reports whether a default, which is empty if there is none, leaves one of valuesSQL's two settings its value.
+// keepsVital reports whether a default, which is empty if there is none, leaves one of ValuesSQL's two settings its value.
 func keepsVital(name, value, now string) bool {
 	return name == "session_replication_role" && strings.EqualFold(value, cmp.Or(now, "origin")) || name == "lo_compat_privileges" && isOn(value) == isOn(now)
 }
-
-// Role returns the OID of the role that c has logged in as.
-func (c *Conn) Role() string { return c.Defaults.role }
-
-// Database returns the OID of the database that c has logged in to.
-func (c *Conn) Database() string { return c.Defaults.database }
