@@ -187,4 +187,14 @@ The rule that did it is meant for locks: if no lease comes back, more are opened
 | Open none while flushes are late | A standby that stays away would then hold up reads for good |
 | **Two warm flushes that are 100 ms late, with none coming back, are a stall. For up to 3 s all nodes together add ten backends a second** | Chosen. A flush waits for no lock and no client, so it needs no question |
 
-A backend that was opened in a stall is closed after 3 s without use. The ledger's test has sixteen nodes and 50 waiting statements: a node adds two backends in those 3 s.
+The same pace holds for as long again afterwards, while the backlog drains. A backend that was opened meanwhile is closed after 3 s without use.
+
+Four nodes on four cores at 6,000 rows/s, with about 47 backends, and the standby stopped for 2 s. Two runs each:
+
+| | Backends added in the stall | And in all | p99 of the second in which the backlog drained, ms |
+|---|---|---|---|
+| Before | 20; 18 | 31; 24 | 574; 492 |
+| Paced in the stall | 9; 13 | 21; 21 | 782; 368 |
+| And in the backlog | 11; 11 | 19; 15 | 435; 283 |
+
+The tail is within the noise, since this server had room. Sixteen nodes on separate machines were not run again for this.

@@ -64,6 +64,8 @@ A refusal is an error that a direct client does not get, so it must be rare.
 - Nothing is lent unless a role's clients have several sets, and the node has under four backends for each set.
 - Single statements are lent to after three logins that lending would have spared. Longer transactions are only after three evictions.
   The first form counted any login for both. The seeded comparison of unlike clients then met refusals on a node that had room.
+- Where the sets outnumber the backends, single statements are lent to at once, and from six nodes on transactions are too. A turn lasts 20 ms for each node, so among a hundred the third login came only after seconds.
+  We first had a transaction wait 50 ms for its turn before it began the lending. At one transaction a second on each node it seldom did, and 24 nodes went on replacing backends: 178 logins and a p99 of 61 ms, against 79 and 28 without the wait. Each is one run.
 - One statement that would have been refused, on any kind of backend, ends the lending to that role's transactions. So a role meets the error once on a node, and a node that has run for a while mostly knows.
 
 ## The gain
@@ -74,7 +76,8 @@ With shared flushes they made 11,400 and 13,300 requests a second. The gap is th
 On twelve nodes with four backends each and three zones, times as local text, the p99 was 18 ms against 15 with one zone. Each figure is one run.
 
 **Missed:** 100 nodes with four backends each and three zones. On a quiet 32-core machine, 13 to 17 s after a cold start, their p99 was 1.6 to 3.2 s against 81 to 105 ms with one zone, after about eight more logins on each node.
-48 nodes were within 1.05 times. Not yet tried: to lend from the first eviction where there is no room for one backend for each set.
+48 nodes were within 1.05 times. With lending at once, three runs in turn made 466, 421 and 441 logins, against 1,103 and 948, and a run that did not end; one zone makes about 400.
+That machine's cores were taken half of the time, so even one zone was seconds behind, and those runs give no p99.
 
 ## What a second reader found
 

@@ -50,3 +50,20 @@ Now they are sent as they come. Logins of one role still share an answer, but fo
 
 The second row is within the noise, and so was the gain for many roles. Our first try took the distance from the kernel, which saw only the near side of the benchmark's relay. A balancer would do the same, so the node times the answers.
 To answer the login before the server has would save the last round trip, and admit a role that has just been barred.
+
+## With cheaper backends
+
+[A turn now costs 12 ms in place of 19](new-backends.md). Single runs of `tenancy --small`, on 32 backends and a busy machine:
+
+| Load | Before | After | PgBouncer | Longest wait, s: ours; PgBouncer's |
+|---|---|---|---|---|
+| 250 roles | 3,673 | 3,792 | 2,194; 2,438 | 5.3; the whole run |
+| 1,000 roles | 1,756 | 2,475; 2,120 | 3,925 | 17; the whole run |
+| 50 like roles | 8,291 | 7,865; 6,767 | 13,000; 9,716 | 2.4; the whole run |
+
+**What stops it.** To serve each of 1,000 roles every 15 s takes 67 turns a second, and each is a new process whose first statements are slow. PgBouncer's best runs are those in which it changes no backend's role: there a request costs the server 177 µs, and most roles get no answer.
+When it does take turns, as with 250 roles, it is slower than the node. So its rate and no starving cannot both be had on few cores.
+Fifty roles on 26 places have the same trade, and also flushes of five rows, which cost the server about as much for each as PgBouncer's inserts.
+
+With 1,000 roles, 123 studies took 55 ms each, since each was its backend's first. So we had a role borrow another's plan at once while roles take turns ([patch](borrow-in-turns.patch)).
+It made 1,602 against 2,120 a second, and 6,522 against 6,767 with 50 roles. That is within this machine's noise, but no gain: a borrowed plan sends a statement for each row.

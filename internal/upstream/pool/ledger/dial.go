@@ -55,7 +55,7 @@ func (l *Ledger) open(r *Request, m move) {
 		return
 	}
 	g.dials, g.dialled, q.shortage.past = g.dials+1, l.now, 0
-	s := &Slot{group: g, kind: q.kind, startup: q.startup, queue: q, cold: true, stopgap: l.stalls(l.now), dialled: l.now}
+	s := &Slot{group: g, kind: q.kind, startup: q.startup, queue: q, cold: true, stopgap: l.strainedByStall(l.now), dialled: l.now}
 	s.dial = dial{request: r, victim: victim, number: g.dials, first: len(g.slots) == 0}
 	if victim != nil {
 		l.noteEviction(g, victim)

@@ -99,7 +99,7 @@ func (l *Ledger) release(s *Slot, clean bool) {
 	if s.kind == backend.General {
 		s.group.returned = l.now
 	} else if s.queue.class == Flush {
-		l.flushed = l.now
+		l.noteFlushed(s)
 	}
 	if s.cold {
 		s.warmed = l.now

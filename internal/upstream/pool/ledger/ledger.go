@@ -44,6 +44,7 @@ type Ledger struct {
 	rebalanced   time.Time // see planMove
 	rotating     time.Time // until then; see Rotates
 	flushed      time.Time // when a flush last gave its backend back
+	backlogTill  time.Time // see noteFlushed
 	starved      span      // for which statements have waited, and none has got a backend
 	freed        *Group    // whose backend has just come back; see relieveDialer
 

@@ -24,9 +24,23 @@ func (l *Ledger) stalls(now time.Time) bool {
 	}) >= stalledFlushes
 }
 
+// noteFlushed takes the end of a flush's lease. The backlog of a stall is given as long as that has lasted.
+func (l *Ledger) noteFlushed(s *Slot) {
+	if l.stalls(l.now) && !s.queue.waits() {
+		l.backlogTill = l.now.Add(min(l.now.Sub(s.since), longestStall))
+	}
+	l.flushed = l.now
+}
+
+// strainedByStall reports whether a stall, or its backlog, is why requests wait.
+func (l *Ledger) strainedByStall(now time.Time) bool {
+	return now.Before(l.backlogTill) || l.stalls(now)
+}
+
 // sitsOutStall reports whether a use that has backends should wait for those.
 func (l *Ledger) sitsOutStall(q *queue, now time.Time) bool {
 	pause := min(time.Duration(l.limits.Nodes)*stallPause, longestStallPause)
 	has := func(s *Slot) bool { return s.kind == q.kind && s.startup == q.startup && (s.Returns() || s.LogsIn()) }
-	return l.stalls(now) && min(now.Sub(q.group.dialled), now.Sub(l.flushed)-warmAfter) < pause && q.group.Has(has)
+	early := l.stalls(now) && now.Sub(l.flushed)-warmAfter < pause
+	return (early || l.strainedByStall(now) && now.Sub(q.group.dialled) < pause) && q.group.Has(has)
 }

@@ -5,6 +5,19 @@ import (
 	"time"
 )
 
+func TestBacklogOfAStallGetsFewBackends(t *testing.T) {
+	c := newScene(100)
+	flushes, end := c.queue("shop", "web", Flush), start.Add(time.Second)
+	c.leases(flushes, stalledFlushes+1)
+	c.Step(Release{c.slots[0]}, end)
+	for at, want := range map[time.Duration]bool{0: true, time.Second - 1: true, time.Second: false} {
+		c.flushed, flushes.group.dialled = end.Add(at), end.Add(at)
+		if c.sitsOutStall(flushes, end.Add(at)) != want {
+			t.Errorf("%v after a stall of a second, want growth to be held back: %t", at, want)
+		}
+	}
+}
+
 func TestStalledCommitsGetFewBackendsAndKeepNone(t *testing.T) {
 	c := newScene(100)
 	c.Step(Resize{Backends: 100, Nodes: 16}, start)
