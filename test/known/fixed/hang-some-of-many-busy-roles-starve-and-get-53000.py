@@ -26,7 +26,7 @@ def case(site):
         client.send(query)
 
     def logins():
-        return int(float(re.search(r'^pgcarpool_backend_dials_total{.*outcome="opened".*} (\S+)', node.get("/metrics")[1], re.M)[1]))
+        return int(float(re.search(r'^pgcarpool_backend_dials_total{.*outcome="opened".*} (\S+)', node.get("/metrics")[1], re.MULTILINE)[1]))
 
     rounds = []
     for _ in range(ROUNDS):
