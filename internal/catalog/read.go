@@ -47,6 +47,9 @@ var (
 	definitionsSQL = query("$1", ", encode(convert_to(concat(jsonb_agg(DISTINCT jsonb_strip_nulls(about) || jsonb_build_object('Kind', kind))), 'UTF8'), 'hex')")
 )
 
+// LookUps are the queries of Versions and Read. Planning one costs twenty times as much as running it.
+var LookUps = [...]string{versionsSQL, definitionsSQL}
+
 // query returns SQL for a row for each key: the server's start, its stamp, and any more columns. Hexadecimal means the same in every client's encoding.
 func query(described, more string) string {
 	parts := "SELECT * FROM (" + partsSQL + ") p WHERE k.form <> 'ambient' UNION ALL SELECT * FROM (" + ambientSQL + ") p WHERE k.form = 'ambient'"

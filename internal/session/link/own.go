@@ -67,6 +67,9 @@ func (l *Link) QueueLeftovers(o relay.Op) {
 
 // AskShielded is a catalog.Ask on the client's own backend.
 func (l *Link) AskShielded(sql string, args ...string) ([][]string, error) {
+	if st, kept := lease.LookUp(sql); kept {
+		return l.Ask(relay.Query{Catalog: true, Queue: func() { l.ExecuteOwn(st, relay.Asked(), args...) }})
+	}
 	return l.Ask(relay.Query{SQL: sql, Args: args, Catalog: true})
 }
 
