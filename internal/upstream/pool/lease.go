@@ -15,8 +15,9 @@ import (
 type Lease struct {
 	Conn *backend.Conn
 
-	pool *Pool
-	slot *ledger.Slot // nil once it has ended
+	pool         *Pool
+	slot         *ledger.Slot // nil once it has ended
+	readsCatalog bool         // for the metrics
 }
 
 // Opened returns when the backend's login ended.
@@ -40,7 +41,7 @@ func (l *Lease) end(reuse bool) {
 	now := time.Now()
 	l.change(func(s *ledger.Slot) {
 		l.slot = nil
-		l.pool.metrics.countLease(s)
+		l.pool.metrics.countLease(s, l.readsCatalog)
 		if reuse && s.Returns() && l.Conn.Recycle() {
 			l.pool.stepAt(ledger.Release{Slot: s}, now)
 		} else {

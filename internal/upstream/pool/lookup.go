@@ -100,7 +100,13 @@ func (p *Pool) WithLogin(ctx context.Context, login backend.Login, exchange func
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	go p.whenLimited(ctx, login, giveUp)
-	acquire := func() (*Lease, error) { return p.Acquire(ctx, aside(login)) }
+	acquire := func() (*Lease, error) {
+		lease, err := p.Acquire(ctx, aside(login))
+		if err == nil {
+			lease.readsCatalog = true
+		}
+		return lease, err
+	}
 	return p.lookUp(context.WithoutCancel(ctx), acquire, func(ctx context.Context, conn *backend.Conn) (err error) {
 		if conn.HasOtherRole() {
 			err = conn.Configure(ctx, settings.Set{})

@@ -28,10 +28,13 @@ func (m *metrics) countRefusal(why ledger.Reason) {
 func (p *Pool) Overhead() *overhead.Meter { return p.metrics.overhead }
 
 // countLease takes a lease that is ending.
-func (m *metrics) countLease(s *ledger.Slot) {
-	if s.Class() == Lookup {
+func (m *metrics) countLease(s *ledger.Slot, readsCatalog bool) {
+	switch {
+	case readsCatalog:
+		m.overhead.Since(overhead.Catalog, s.Since())
+	case s.Class() == Lookup:
 		m.overhead.Since(overhead.Lookup, s.Since())
-	} else if s.Class() == Barrier {
+	case s.Class() == Barrier:
 		m.overhead.Since(overhead.Barrier, s.Since())
 	}
 }
