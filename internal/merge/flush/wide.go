@@ -28,22 +28,17 @@ func (p *program) spreadGuards() {
 	}
 }
 
-// Only setval can bring a long sequence near its end, so wide flushes test one that seldom. A row by itself can waste
-// only one value, and the test would be a sixth of its cost. So it shares a test as it does a check ahead of it.
+// Only setval can bring a long sequence near its end, so wide flushes test one that seldom.
 const ampleLasts = 10 * time.Second
 
 // sparesAmple reports whether the flush may do without a shape's ampleStatement.
 func (p *program) sparesAmple(s *Shape) bool {
-	lasts, till := ampleLasts, &s.ampleTill
-	if len(p.rows) == 1 {
-		lasts, till = leadInterval, &s.ampleAloneTill
-	}
-	if s.short || len(p.rows) > 1 && !p.isWide() {
+	if !p.isWide() || s.short {
 		return false
 	}
-	due := int64(p.job.Now) >= till.Load()
+	due := int64(p.job.Now) >= s.ampleTill.Load()
 	if due {
-		till.Store(int64(p.job.Now + lasts))
+		s.ampleTill.Store(int64(p.job.Now + ampleLasts))
 	}
 	return !due
 }
