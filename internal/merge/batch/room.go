@@ -7,8 +7,8 @@ import "time"
 // That also keeps a stalled commit from drawing in more flushes. See journal/draining-a-backlog.md.
 
 const (
-	// A batch takes at most a quarter of the room, so that several overlap, and waits for an eighth.
-	mostOfRoom, leastOfRoom = 4, 8
+	// A backlog shares all nodes' room among about so many flights. Fewer would leave cores idle, and more would fight over pages.
+	backlogFlights = 12
 	// Any batch may have so many rows, which repay its fixed cost.
 	ampleRows = 256
 	// The room must keep so many backends at work while others wait for their commits, or it is no bound.
@@ -23,9 +23,15 @@ func (q *Queue[R]) isBounded() bool {
 	return all >= maxRows && all*q.least >= leastWorking*q.leastOutside
 }
 
+// backlogRows returns the size of such a flight, and the least for which a backlog waits. Otherwise each small flight's room would go to another as small.
+func (q *Queue[R]) backlogRows() (most, least int) {
+	most = min(q.Room, max(ampleRows, int(float64(q.Room)*max(1, q.Server.Nodes)/backlogFlights)))
+	return most, max(1, most*3/4)
+}
+
 // roomAt returns the time until which a batch waits for a flight to end.
 func (q *Queue[R]) roomAt() time.Duration {
-	if !q.isBounded() || q.Room-q.flying >= min(len(q.entries), q.Room/leastOfRoom) {
+	if _, least := q.backlogRows(); !q.isBounded() || q.Room-q.flying >= min(len(q.entries), least) {
 		return 0
 	}
 	return q.taken.at + roomWait
@@ -36,7 +42,8 @@ func (q *Queue[R]) roomyRows() int {
 	if !q.isBounded() {
 		return maxRows
 	}
-	return max(1, q.Room/leastOfRoom, min(q.Room-q.flying, max(ampleRows, q.Room/mostOfRoom)))
+	most, least := q.backlogRows()
+	return max(least, min(q.Room-q.flying, most))
 }
 
 // Flying returns the number of rows in its flights.

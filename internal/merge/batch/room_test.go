@@ -21,13 +21,35 @@ func TestBacklogKeepsWithinItsRoom(t *testing.T) {
 		}
 		return q.Flying()
 	}
-	if n := flying(2*time.Millisecond, roomWait/2); n > room || n < room*(leastOfRoom-1)/leastOfRoom {
+	if n := flying(2*time.Millisecond, roomWait/2); n > room || n < room-ampleRows {
 		t.Errorf("%d rows are in flight, with room for %d", n, room)
 	}
-	if n := flying(2*time.Millisecond, 3*roomWait/2); n <= room || n > room+room/leastOfRoom {
+	if n := flying(2*time.Millisecond, 3*roomWait/2); n <= room || n > room+ampleRows {
 		t.Errorf("after a long stall %d rows are in flight, want one small batch past %d", n, room)
 	}
 	if n := flying(60*time.Millisecond, roomWait/2); n != backlog {
 		t.Errorf("where each commit is slow, only %d rows are in flight", n)
 	}
+}
+
+// One of many nodes has room for few rows. Small flights have it all when a backlog comes.
+func TestBacklogOfOneOfManyNodesGoesInLargeBatches(t *testing.T) {
+	const room, small = 600, 150
+	q := Queue[int]{Worth: 20, Server: Server{Share: 1.0 / 16, Nodes: 16, Crowding: 1}, MaxFlights: 12, Room: room, abreast: 8, meter: meter{Slow: 25 * time.Millisecond}}
+	report := Report{Rows: small, Sent: small, Took: 5 * time.Millisecond, Worked: 3 * time.Millisecond}
+	q.flying, q.flights = room+small, room/small+1
+	q.Finish(report, 0)
+	for row := range 10 * room {
+		q.Add(Entry[int]{Row: row})
+	}
+	for now := time.Millisecond; q.flights > 0; now += time.Millisecond {
+		q.Finish(report, now)
+		if start, _ := q.Start(now); start {
+			if batch, _ := q.Take(nil, now); len(batch) < room*3/4 {
+				t.Errorf("a batch has %d rows, with room for %d", len(batch), room)
+			}
+			return
+		}
+	}
+	t.Error("no batch has left")
 }
