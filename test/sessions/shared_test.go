@@ -32,6 +32,7 @@ func TestGuardedStatementEndsAsDirectly(t *testing.T) {
 		drawn    = "Q SELECT currval('noted_id_seq') = (SELECT last_value FROM noted_id_seq), (SELECT last_value - max(id) FROM noted_id_seq, noted GROUP BY 1 + last_value, last_value)"
 		inBlock  = "Q BEGIN | B s 1 | E | S | Q COMMIT"
 		stored   = "Q SELECT count(*), bool_and(id = lastval()) FROM noted WHERE xmin = pg_current_xact_id()::xid"
+		asQuery  = "Q SELECT writes(g) FROM generate_series(1, 1) g" // a call by itself would be merged
 		asApp    = "Q BEGIN | Q SELECT set_config('role', 'app', true) | B s 1 | E | S | Q COMMIT"
 		locks    = "Q SELECT count(*) FROM pg_locks WHERE relation = 'keyless'::regclass AND database = (SELECT oid FROM pg_database WHERE datname = current_database())"
 	)
@@ -61,8 +62,8 @@ func TestGuardedStatementEndsAsDirectly(t *testing.T) {
 		"a setting that was only bound":    {sql: writes, change: overload, messages: "Q BEGIN | P - SELECT set_config('lock_timeout', $1, true) | B - 5s | S | B s 1 | E | S | Q SHOW lock_timeout | Q COMMIT"},
 		"a setting that was computed":      {sql: writes, change: overload, messages: "Q BEGIN | Q SELECT set_config('lock_timeout', (nextval('noted_id_seq') * 0 + 9000)::text, true) | B s 1 | E | S | " + drawn + " | Q COMMIT"},
 		"a lock precedes the snapshot":     {sql: reads, messages: "P - BEGIN | B | E | B s 1 | E | P - COMMIT | B | E | P - BEGIN | B | E | S | Q LOCK keyless | Q SET TRANSACTION ISOLATION LEVEL SERIALIZABLE | Q SELECT reads(1)"},
-		"a change under a Query":           {sql: writes, usual: "Q SELECT writes(1)", change: overload, messages: "Q SELECT writes(2) | " + drawn},
-		"a Query that fails":               {sql: writes, usual: "Q SELECT writes(1)", messages: "Q SELECT writes(g) FROM generate_series(12, 13) g | " + drawn + " | B | S"},
+		"a change under a Query":           {sql: writes, usual: asQuery, change: overload, messages: "Q SELECT writes(g) FROM generate_series(2, 2) g | " + drawn},
+		"a Query that fails":               {sql: writes, usual: asQuery, messages: "Q SELECT writes(g) FROM generate_series(12, 13) g | " + drawn + " | B | S"},
 		"a change and a wide Query":        {sql: reads, usual: "Q SELECT reads(1)", change: overload, messages: "Q SELECT reads(1) || repeat('x', 500000) FROM generate_series(1, 3)"},
 		"a write has no savepoint":         {sql: writes, messages: "Q BEGIN | B s 1 | E | S | Q SELECT xmin = pg_current_xact_id()::xid FROM noted ORDER BY id DESC LIMIT 1"},
 		"a snapshot that is kept":          {sql: reads, change: overload, messages: "Q SET default_transaction_isolation = serializable | " + inBlock},
