@@ -128,7 +128,7 @@ func runUnlike(t *testing.T, pg *harness.Postgres, seed uint64) {
 		}
 	}
 	counted := s.metrics()
-	t.Logf("%d rows; %d merged in %d flushes", len(want), counted.Inserts("merged"), counted.Flushes("committed"))
+	t.Logf("%d rows; %d merged in %d flushes; %v lent leases", len(want), counted.Inserts("merged"), counted.Flushes("committed"), counted.Sum("pgcarpool_session_lent_leases_total"))
 	if len(want) < clients*rounds/6 || counted.Inserts("merged") < len(want)/16 {
 		t.Error("too little was stored or merged for the run to prove much")
 	}
