@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 // Each client leaves other columns out. Their rows come to share a statement, and must still get the defaults of that moment.
@@ -44,5 +46,31 @@ func TestRowsThatOmitOtherColumnsShareAStatement(t *testing.T) {
 				s.compare(inserts, true)
 			}
 		})
+	})
+}
+
+// Such a default keeps its object, whatever that comes to be called. Only a padded plan lists both own and note.
+func TestDefaultThatNamesAnObjectIsNotSentAsText(t *testing.T) {
+	const objects = "CREATE SCHEMA o; CREATE TYPE o AS ENUM (); CREATE TEXT SEARCH CONFIGURATION o (COPY = simple)"
+	schema := []string{objects, "CREATE TABLE t (k int, own float8 DEFAULT random(), note text, space regnamespace DEFAULT 'o', sort regtype DEFAULT 'o', config regconfig DEFAULT 'o')"}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		padded, c := s.watchFlushes(`"own", "note"`, fewBackends...), s.crowd(s.proxied(), 12)
+		row := func(n int) harness.Step {
+			if n%2 == 0 {
+				return harness.Extended("INSERT INTO t (k, note, space, sort, config) VALUES ($1, $2, $3, $4, $5)", 0, nil, nil, nil, nil)
+			}
+			return harness.Extended("INSERT INTO t (k, own) VALUES ($1, $2)", 1, 1)
+		}
+		harness.Eventually(t, "rows to be padded", func() bool {
+			before := padded.count.Load()
+			expectCodes(t, c.send(50, row), nil)
+			s.awaitStudies()
+			return before > 0
+		})
+		s.admin("DELETE FROM t; ALTER SCHEMA o RENAME TO old; ALTER TYPE o RENAME TO old; ALTER TEXT SEARCH CONFIGURATION o RENAME TO old;" + objects)
+		expectCodes(t, c.send(50, row), nil)
+		if got := s.admin("SELECT DISTINCT concat_ws(' ', space, sort, config) FROM t WHERE k = 1"); !slices.Equal(got, []string{"old old old"}) {
+			t.Errorf("the defaults are %q", got)
+		}
 	})
 }

@@ -1,7 +1,11 @@
 package plan
 
 import (
-	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	types "github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/value"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -21,7 +25,7 @@ func (b *builder) constantDefault(c *column, codec value.Codec) *value.Cell {
 	if def := b.Table.Default(c.Column); def != nil {
 		constant, ok := sqltext.ConstantOf(def.Text)
 		source, converts := b.convert(c, def.Constant, nil, true)
-		if !ok || !converts || def.Constant >= catalog.FirstUserOID { // a label can be renamed without a change to the table
+		if !ok || !converts || !keepsItsText(def.Constant) {
 			return nil
 		}
 		text, codec.From = constant, source.Codec.From
@@ -30,4 +34,13 @@ func (b *builder) constantDefault(c *column, codec value.Codec) *value.Cell {
 		return &cell
 	}
 	return nil
+}
+
+// keepsItsText reports whether a constant of a type is sure to. A label, or what a regtype or its like stands for, can be renamed without a change to the table.
+func keepsItsText(oid uint32) bool {
+	others := []uint32{
+		pgtype.VarcharArrayOID, pgtype.Int2ArrayOID, pgtype.BoolArrayOID, pgtype.NumericArrayOID, pgtype.Float4ArrayOID, pgtype.Float8ArrayOID,
+		pgtype.JSONArrayOID, pgtype.JSONBArrayOID, pgtype.BitOID, pgtype.VarbitOID, pgtype.TSVectorOID,
+	}
+	return types.Timeless(oid) || types.IsTime(oid) || slices.Contains(others, oid)
 }
