@@ -22,7 +22,9 @@ Two nodes, 7,000 clients, a round trip of 2 ms, `max_connections = 120` and no o
 | Before | 15, 50 | 19.8, 22.9 | 608, 598 | 5.0%, 0 |
 | After | 62, 56 | 16.9, 18.8 | 504, 499 | 0, 0 |
 
-The first run also met a busier host. After the change 99% of the rows were copied. It was not timed on separate machines.
+The first run also met a busier host. After the change 99% of the rows were copied. 
+On separate machines three nodes then copied 69% of their rows. But sixteen drained a backlog at only 85,000 to 100,000 rows/s, in flushes of 250 rows that fought over pages. We had given each node four flights, and let a batch
+take whatever room a small flight had left, so small ones stayed small. Now all nodes together have about twelve, and a backlog waits for three quarters of such a flight's room. That has not been timed there.
 
 ## Claims in one round trip
 

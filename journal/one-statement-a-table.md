@@ -47,3 +47,50 @@ Flushes went by `COPY` or over arrays at random within one run, on four busy cor
 | **Give one only to columns that have divided 32 flushes** | Chosen. Forms are studied again in the background, and each row carries the default's constant, as for the word `DEFAULT` |
 
 Upserts go in the order of their keys, so their statement may change the style at each row. Only hot keys that fold still have a queue for each style.
+
+## What each gains
+
+On four busy cores, with no other work. Where variants took turns, that was every 0.4 s of one run. Figures are the server's µs a row.
+
+| Change | Load | Without | With |
+|---|---|---|---|
+| The style changes inside the statement, in turns | Seeds 104, 110, 117, in batches of 80 to 105 | 52.8, 52.8, 51.8 | 42.0, 48.3, 46.2 |
+| Upserts of all styles share a queue; two runs of each build | `--form upsert`. Batches grew from 41 rows to 140 | 35, 36 | 29, 28 |
+| Omitted columns are padded; likewise | `--form sparse`. Rollbacks fell from 11% to none, since one shape learns its guards for all | 50, 52 | 23, 32 |
+
+The first version gained nothing on seed 110. Its `RETURNING *` has a column whose width is tested, and that test made it look like an expression. And `current_user` still cut flushes, by its cast from `name`.
+
+Then at full size, `800e7e40` and the build with these three in turn, on nine further seeds. That build has other changes too, of which cheaper pass-through shows most. One run of 2 s each, with clean audits; a star marks a busy host.
+
+| Seed | 131 | 132 | 133 | 134 | 135 | 136 | 137 | 138 | 139 |
+|---|---|---|---|---|---|---|---|---|---|
+| Thousand rows/s, before | 69\* | 64\* | 131\* | 99 | 93 | 134 | 83 | 102 | 69 |
+| After | 105 | 81 | 147 | 104 | 117 | 159 | 93 | 100 | 76 |
+| Server's µs a row, before | 90\* | 94\* | 49\* | 69 | 60 | 52 | 77 | 63 | 81 |
+| After | 65 | 77 | 46 | 66 | 51 | 44 | 69 | 61 | 73 |
+| Rows a statement, before | 27 | 69 | 212 | 46 | 41 | 34 to 90 | 81 | 75 | 339 |
+| After | 125 | 263 | 220 | 178 | 290 | 169 to 196 | 280 | 303 | 346 |
+
+The six quiet pairs gained 11% in the geometric mean. Storing the rows is now 46 to 70% of the server's time, the search for duplicates up to 19%, and other work 10 to 20%.
+
+## One round trip, with claims
+
+[One trip had lost](cost-of-a-flush.md#one-round-trip) while its flushes made no claims and rolled each other back. Now that [a statement can make them](draining-a-backlog.md#claims-in-one-round-trip), we tried again ([patch](one-trip-with-claims.patch)). In turns, the flush backends' µs a row:
+
+| Load | Claims, probe and `COPY` | One statement with claims and `ON CONFLICT` |
+|---|---|---|
+| Four busy cores, 0.5% duplicates: a client's own last key | 24.5 | 25.3 |
+| Another client's recent key | 25.4 | 24.9 |
+| Old keys | 27.1 | 26.1 |
+| Keys that race on two nodes | 25.3 | 24.5 |
+| **Eight quiet cores, the usual bad rows, three runs** | 28.3, 28.9, 28.0 | 36.1, 37.0, 35.6 |
+
+No more than 0.1% of flushes rolled back in any. So the rollbacks are gone, and it still loses a quarter of the rate where the server has its own cores. We infer that single inserts fight over the heap's last page and the log,
+which a `COPY` takes once for many rows. At 70,000 rows/s the two had the same latency. **Four busy cores cannot rank encodings.**
+
+## The limit
+
+A saturated reference row costs 36 µs, and 0.8 of bulk needs about 28 at the same share of busy cores. The `COPY` with its IDs is 17, and finding duplicates 8. Bad rows' own statements and other work are 7 more, and all of the node's settings and checks 3.
+So without a way to know keys [off the primary](duplicates-on-the-node.md), the aim is out of reach. Three designs for that have lost or gained under a tenth.
+
+A cold start at 70,000 rows/s had a p99 of 208, 211 and 162 ms in its first quarter second, against 309, 216 and 237 before. The aim of 100 is missed, for [the known reasons](disturbances.md#cold-start). An `ANALYZE` 1.5 s later left the p99 under 13 ms.
