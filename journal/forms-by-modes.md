@@ -55,7 +55,7 @@ The load generator cannot send a unit in the three modes that are blank. With th
 
 | Gap, the worst first | Cause | Remedy |
 |---|---|---|
-| **Two to eight clients are no faster merged, and may be slower.** Six more runs gave 0.4 to 1.8 | A flush of one row had six statements, where a row that passes through has three: 249 µs against 179 | It now shares the test of a long sequence for 10 ms, and reads no offsets. Those were 31 µs and a lock's Bind. The timeout, the test for a reload and the check each keep a promise, so some of the gap stays |
+| **Two to eight clients are no faster merged, and may be slower.** Six more runs gave 0.4 to 1.8 | A flush of one row had six statements, where a row that passes through has three: 249 µs against 179 | It no longer reads offsets, which were 7 µs. Sharing the test of a long sequence for 10 ms spared 24 more, but let a rollback behind `ALTER SEQUENCE` waste a last value, and was taken back. The other statements each keep a promise too, so the gap stays |
 | Inserts that omit different columns rolled back a tenth of their flushes | Each list learnt its own guards | [Padding](one-statement-a-table.md) |
 | Upserts had less than half the batch of inserts | A queue for each zone | [One statement for all styles](one-statement-a-table.md) |
 | Units and calls roll back 1 to 7% of their flushes | By the log, mostly duplicates: in small flushes of units, which have no guards, and past the guards of calls | None |
