@@ -85,7 +85,7 @@ Rows share a commit if their clients have the same database, role and settings. 
 |---|---|
 | Literals or parameters, text or binary, and where a row has `NULL` or `DEFAULT` | |
 | `application_name` and timeouts | |
-| `TimeZone`, `IntervalStyle` and `DateStyle` | The write runs a function of yours, or the `DateStyle` is not ISO. A busy upsert that could read them has a queue for each |
+| `TimeZone`, `IntervalStyle` and `DateStyle` | The write runs a function of yours, or the `DateStyle` is not ISO. A busy upsert that computes with them, or folds hot keys, has a queue for each |
 | A positive `extra_float_digits`, and `client_min_messages = warning` | The write runs a function of yours, reads settings or may send a notice |
 | Custom settings, such as `app.tenant` | The insert could read them: it or the table calls `current_setting`, or uses a function or type that is not built in |
 | `search_path` | The same; or another schema has a function or operator with a name that the statement uses. A table with namesakes must be in the path's first schema |
@@ -742,7 +742,7 @@ A flush of many tables checks them in one statement, which reads their versions 
 A backend keeps its functions' plans for a minute, since the flush's check covers what they hold without the server's notice: names, labels, and the groups and attributes of each role that acts.
 A function that has a name in a string or behind `COLLATE` gets new plans each second, and for each new client.
 
-Each statement runs under the zone and styles that its rows' clients were last told, and is prepared for each. Unlike rows share one only where a whitelist shows that it reads none.
+Each statement runs under the zone and styles that its rows' clients were last told, and is prepared for each. Unlike rows share one only where a whitelist shows that it reads none, or [only as each row passes](one-statement-a-table.md).
 The node reads and writes a local time by offsets that the server has given, unless the clocks change near it.
 A flush first tests whether a reload has changed one that they leave to the server, and if so its rows are replayed.
 

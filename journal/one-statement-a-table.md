@@ -40,7 +40,7 @@ Flushes went by `COPY` or over arrays at random within one run, on four busy cor
 
 | Option | Verdict |
 |---|---|
-| Compute such defaults in the earlier round trip, and copy | Judged on paper. It still takes a statement for each zone, and about as much for each row as arrays lose. A far server has no such trip |
+| Compute such defaults in the earlier round trip, and copy | [Built](copy-computed-defaults.patch) on top of the chosen one, with a test, and left out; see below |
 | Have the node compute them | Judged on paper. It serves only the defaults that we think of |
 | **Change the style inside the statement over arrays** | Chosen. [It had been dismissed](one-flush-for-all-zones.md), since constants are folded once and results are written at the end. A whitelist now excludes the first, and `concat()` writes a column's text while its row passes |
 | Give every omitted column a slot | Judged on paper. A table of 60 columns would pay for them in each statement |
@@ -73,6 +73,17 @@ Then at full size, `800e7e40` and the build with these three in turn, on nine fu
 
 The six quiet pairs gained 11% in the geometric mean. Storing the rows is now 46 to 70% of the server's time, the search for duplicates up to 19%, and other work 10 to 20%.
 
+## Copying rows whose defaults compute with the time
+
+Half of the seeds still cannot use `COPY`. In [the patch](copy-computed-defaults.patch) the prelude computes those defaults for each row, under its style, and the rows carry them. All rows of such a flush then keep the times of their first places.
+In turns on four busy cores, over arrays and then copied, in µs a row:
+
+| Seed 104 | 110 | 131 | 134 | 135 | 137 |
+|---|---|---|---|---|---|
+| 35.2, 35.4 | 47.2, 46.8 | 44.5, 43.5 | 44.2, 43.1 | 40.0, 39.1 | 53.8, 53.6 |
+
+That is about 1%, for 150 lines that decide stored values, so it is left out. **It was not timed on eight cores,** where the next section shows that encodings can differ by far more. That should be done before it is given up.
+
 ## One round trip, with claims
 
 [One trip had lost](cost-of-a-flush.md#one-round-trip) while its flushes made no claims and rolled each other back. Now that [a statement can make them](draining-a-backlog.md#claims-in-one-round-trip), we tried again ([patch](one-trip-with-claims.patch)). In turns, the flush backends' µs a row:
@@ -86,7 +97,7 @@ The six quiet pairs gained 11% in the geometric mean. Storing the rows is now 46
 | **Eight quiet cores, the usual bad rows, three runs** | 28.3, 28.9, 28.0 | 36.1, 37.0, 35.6 |
 
 No more than 0.1% of flushes rolled back in any. So the rollbacks are gone, and it still loses a quarter of the rate where the server has its own cores. We infer that single inserts fight over the heap's last page and the log,
-which a `COPY` takes once for many rows. At 70,000 rows/s the two had the same latency. **Four busy cores cannot rank encodings.**
+which a `COPY` takes once for many rows, or else that `ON CONFLICT`'s own locks and records do. At 70,000 rows/s the two had the same latency. **Four busy cores cannot rank encodings.**
 
 ## The limit
 
