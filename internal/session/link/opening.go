@@ -43,6 +43,8 @@ func (l *Link) ExtendOpening(st *prepared.Statement, b *wire.Bind, runs bool, ve
 		l.replay = l.replay[:0]
 	}
 	switch {
+	case !l.Residue.HasPlans(): // so a savepoint serves any guard
+		return
 	case b != nil && (len(b.Portal) > 0 || sizeOf(b.Params) > maxReplay), len(l.replay)+len(st.SQL) > maxReplay:
 		return
 	case (verb == classify.Begin || verb == classify.Start) && !l.Bound && l.Txn.Idle():

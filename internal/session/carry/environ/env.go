@@ -103,7 +103,10 @@ func (e *Env) ExitsOnError() bool {
 // encoding changes, so one beyond ASCII may be in another client's, and is no news.
 func (e *Env) AdoptSpellings(conn *backend.Conn) {
 	for i, told := range e.Params {
-		if value := conn.Param(told.Name); value != told.Value && !sqltext.IsASCII([]byte(value)) && !sqltext.IsASCII([]byte(told.Value)) && !e.Watched.Stale() {
+		if sqltext.IsASCII([]byte(told.Value)) {
+			continue
+		}
+		if value := conn.Param(told.Name); value != told.Value && !sqltext.IsASCII([]byte(value)) && !e.Watched.Stale() {
 			e.Params = slices.Clone(e.Params)
 			e.Params[i].Value = value
 		}
