@@ -108,7 +108,7 @@ func (e *Engine) leaseFor(ctx context.Context, s scope, r pool.Request) (pooledL
 		return pooledLease{}, err
 	}
 	b := flush.On(pooled.Conn, e.patience)
-	b.Barrier = e.Barrier
+	b.Barrier, b.Lineage = e.Barrier, e.pool.Lineage()
 	return pooledLease{b, pooled}, nil
 }
 

@@ -68,7 +68,6 @@ type template struct {
 // verdict is what a study has found. It never changes.
 type verdict struct {
 	born, lifetime time.Duration
-	server         string        // when that had started. Its table's check passes on no other
 	refusal        *plan.Refusal // if this is not set, the rest is
 
 	*planned
@@ -189,8 +188,10 @@ func (e *Engine) decide(t *template, s *study) *verdict {
 	undone := 0
 	for pause := retryPause; ; pause = min(2*pause, maxRetryPause) {
 		v, asked := &verdict{born: e.now(), lifetime: lifetime}, false
+		var read primary.Moment
 		err := e.studies.run(e, t, s, func(b *flush.Backend) (err error) {
-			asked, v.server = true, b.Started()
+			asked = true
+			defer func() { read = e.pool.ReadIn(b.Run()) }()
 			in, old, since := t.key.scope.Value(), t.verdict.Load(), batch.Never
 			if pause == retryPause {
 				since = old.outdatedAt(e)
@@ -219,8 +220,9 @@ func (e *Engine) decide(t *template, s *study) *verdict {
 		}
 		switch s.locked = isLockTimeout(err); {
 		case err == nil:
-			e.cache.complete(e, t, v)
-			return v
+			if e.cache.complete(e, t, v); v.shape.table.NoteStudy(read, e.pool.Lineage()) {
+				return v
+			} // or its server has been lost meanwhile
 		case s.locked, e.ctx.Err() != nil, isFatal(err), e.now() > t.used.load()+time.Second+e.config.ParkTimeout, t.verdict.Load().usable():
 			return nil
 		case errors.Is(err, catalog.ErrChanging), asked:

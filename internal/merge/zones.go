@@ -16,7 +16,7 @@ import (
 type zones struct {
 	engine *Engine
 	scope  unique.Handle[scope] // in which to ask
-	server string               // see verdict.server
+	server uint64               // its generation
 	till   time.Duration
 
 	spans  atomic.Pointer[map[spanKey]value.Span]
@@ -32,15 +32,15 @@ type spanKey struct {
 // A span costs the server as much as several flushes. So a node asks for one after so many rows have missed any, and for only so many in a lifetime.
 const missesASpan, maxSpans = 16, 256
 
-// zoneFor returns the client's zone, for a row that goes by a verdict under a template.
-func (c *Client) zoneFor(under *template, v *verdict) value.Zone {
+// zoneFor returns the client's zone, for a row that goes under a template.
+func (c *Client) zoneFor(under *template) value.Zone {
 	e, zone, now := c.engine, c.scopes.style.Zone(), c.row.arrived
-	if zone.IsUTC() || zone.Name == "" || v.server == "" || strings.Contains(zone.Name, ",") { // rules of its own could change the clocks at any time
+	if zone.IsUTC() || zone.Name == "" || e.pool == nil || strings.Contains(zone.Name, ",") { // rules of its own could change the clocks at any time
 		return zone
 	}
-	known := e.zones.Load()
-	if known == nil || now > known.till || known.server != v.server {
-		known = &zones{engine: e, scope: under.key.scope, server: v.server, till: now + lifetime}
+	known, server := e.zones.Load(), e.pool.Generation()
+	if known == nil || now > known.till || known.server != server {
+		known = &zones{engine: e, scope: under.key.scope, server: server, till: now + lifetime}
 		known.spans.Store(&map[spanKey]value.Span{})
 		e.zones.Store(known)
 	}
@@ -63,7 +63,7 @@ func (z *zones) ask(key spanKey) {
 	defer z.asking.Store(false)
 	var span value.Span
 	_ = z.engine.withBackend(z.engine.ctx, z.scope.Value(), func(b *flush.Backend) (err error) {
-		if b.Started() == z.server {
+		if b.Run().Generation == z.server {
 			span, err = b.Span(key.zone, key.id)
 		}
 		return err

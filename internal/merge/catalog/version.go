@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // ContextSQL is an expression for what a role's own rights and defaults can change about a table's facts and a statement's names.
@@ -20,8 +18,8 @@ const indexMatters = `indisunique OR indisexclusion OR indexprs IS NOT NULL OR i
   OR '16384' OPERATOR(pg_catalog.<=) ANY (indclass::pg_catalog.oid[])`
 
 // VersionOfR is an expression for the version of the table whose RelationList is r.
-// Any change to a catalog row gives it a new xmin. ANALYZE and VACUUM give none.
-const VersionOfR = `pg_catalog.concat(` + VersionStartOfR + `, pg_catalog.encode(pg_catalog.sha256(pg_catalog.textsend(pg_catalog.concat(` + backend.StartedSQL + `,
+// Any change to a catalog row gives it a new xmin. ANALYZE and VACUUM give none. A server that has lost commits gives their IDs again; see Table.Recoveries.
+const VersionOfR = `pg_catalog.concat(` + VersionStartOfR + `, pg_catalog.encode(pg_catalog.sha256(pg_catalog.textsend(pg_catalog.concat(
   ARRAY(SELECT xmin FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) ANY (r) ORDER BY oid),
   ARRAY(SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid OPERATOR(pg_catalog.=) ANY (r) AND attnum OPERATOR(pg_catalog.>) 0 ORDER BY attrelid, attnum),
   ARRAY(SELECT xmin FROM pg_catalog.pg_attrdef WHERE adrelid OPERATOR(pg_catalog.=) ANY (r) ORDER BY adrelid, adnum),

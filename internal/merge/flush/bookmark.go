@@ -34,7 +34,7 @@ func readBookmark(p *program, _ *step) error {
 
 // bookmarkOf returns that which a transaction has taken. committed says that it has had rows, and is durable.
 func (b *Backend) bookmarkOf(end ending, committed bool) backend.Bookmark {
-	mark := b.conn.Bookmark("", "")
+	mark := b.Run()
 	mark.LSN, mark.XID, mark.Horizon, mark.Durable = end.bookmark.LSN, end.bookmark.XID, end.bookmark.Horizon, committed
 	return mark
 }

@@ -50,6 +50,7 @@ type Table struct {
 	condition                   string // see Identity
 	runsCode, lasting, notifies bool
 
+	studied       atomic.Uint64 // see NoteStudy
 	retired       atomic.Bool
 	epoch         atomic.Uint64 // rises when a stamp fails, so that the other backends renew theirs without failing
 	verified      atomic.Int64  // when the latest check that passed began
@@ -279,7 +280,7 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 	}
 	var stale []*Table
 	for _, f := range findings {
-		if string(f.version) != f.table.facts.Version || f.table.facts.Recoveries != b.Recoveries() || f.stamp == nil {
+		if string(f.version) != f.table.facts.Version || !b.mayCompare(f.table) || f.stamp == nil {
 			stale = append(stale, f.table)
 			continue
 		}
@@ -292,9 +293,6 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 	}
 	return nil
 }
-
-// Recoveries is backend.Conn.Recoveries.
-func (b *Backend) Recoveries() uint64 { return b.conn.Recoveries() }
 
 // checkFailed explains the failure of a table's check.
 func (b *Backend) checkFailed(at *step, err error) error {

@@ -79,7 +79,7 @@ func (b *Backend) divide(tables []*Table) (looked, others []*Table) {
 		return nil, tables
 	}
 	for _, t := range tables {
-		if t.lookable != nil && int64(now) >= t.ownChecksTill.Load() && t.facts.Recoveries == b.Recoveries() &&
+		if t.lookable != nil && int64(now) >= t.ownChecksTill.Load() && b.mayCompare(t) &&
 			(looked == nil || t.lookable.setting == looked[0].lookable.setting) {
 			looked = append(looked, t)
 		} else {

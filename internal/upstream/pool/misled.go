@@ -68,3 +68,9 @@ func (p *Pool) evictMisled() {
 		p.note(slog.LevelWarn, "ending the clients that were answered just before the failover, since the new primary may lack what they saw", "clients", evicted)
 	}
 }
+
+// Lineage says what the primary has of all that the node has seen.
+func (p *Pool) Lineage() *primary.Lineage { return p.upstream.Lineage() }
+
+// ReadIn is that of the upstream.
+func (p *Pool) ReadIn(run backend.Bookmark) primary.Moment { return p.upstream.ReadIn(run) }

@@ -43,10 +43,11 @@ type history struct {
 
 	checks     atomic.Uint64
 	milestones []milestone // since the run began; see pass
-	snapshot   string      // at the latest
-	doubts     []Doubt     // see TakeDoubts
-	lastDoubt  Doubt       // about the present run
-	excused    bool        // a planned switchover lifts that
+	lineage    Lineage
+	snapshot   string  // at the latest
+	doubts     []Doubt // see TakeDoubts
+	lastDoubt  Doubt   // about the present run
+	excused    bool    // a planned switchover lifts that
 }
 
 // progressSQL also says whether no transaction that has written is still open, as one is that waits for a standby.
@@ -101,8 +102,9 @@ func (h *history) noteRecovery(end uint64) {
 	switch {
 	case end == backend.Untold, h.told && end <= h.recoveredTo.Load():
 		return
-	case !h.told:
+	case !h.told: // it may have crashed since the run began
 		h.told = true
+		h.lineage.lose(always, h.nextMoment())
 		h.recoveredTo.Store(end)
 		return
 	}
@@ -110,13 +112,14 @@ func (h *history) noteRecovery(end uint64) {
 	h.lastDoubt.inPlace, h.excused = true, false
 	h.doubts, h.snapshot = append(h.doubts, h.lastDoubt), ""
 	h.beginAt(end)
+	h.lineage.lose(h.lastDoubt.since, h.latest().before)
 	h.crashes.Add(1)
 	h.recoveredTo.Store(end)
 }
 
 // resume begins the history of a new run, and reports whether that has lost commits which a check had seen. It needs u.mu.
 func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool) {
-	h, was := &u.history, u.history.of.Started
+	h, was, rewinds := &u.history, u.history.of.Started, u.history.rewinds
 	h.excused = len(h.doubts) == 0 && (next.Resumed == Resumption{} || p.Position == Position{} || h.isPromoted(*p, seen, next) && h.endsAt(Heritage{next.Resumed.LSN, seen.Settled}))
 	switch h.lastDoubt = (Doubt{}); {
 	case h.of.Started == "", next.Started == h.of.Started && !u.Config().Standby:
@@ -129,15 +132,23 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 		h.lastDoubt = h.doubtOf(*p, seen, next)
 		h.doubts = append(h.doubts, h.lastDoubt)
 	}
+	now := h.nextMoment()
+	if h.rewinds != rewinds {
+		h.lineage.lose(always, now)
+	} else if h.lastDoubt.since != 0 {
+		h.lineage.lose(h.lastDoubt.since, now)
+	}
 	if next.Resumed.lacks(p.Position) || rewound {
 		p.Position = Position{}
 	}
 	p.Confirmed, p.Alive = p.Position, time.Now()
 	h.of, h.flushed, h.snapshot, h.senders, h.recovered = next.Run, 0, "", senders{}, time.Time{}
 	if h.crashes.Store(0); next.Started != was {
-		h.told = false
-		h.recoveredTo.Store(0)
-		h.noteRecovery(next.conn.RecoveredTo())
+		end := next.conn.RecoveredTo()
+		if h.told = end != backend.Untold; !h.told {
+			end = 0
+		}
+		h.recoveredTo.Store(end)
 	}
 	h.received = nil
 	h.beginAt(next.Resumed.LSN)
