@@ -91,6 +91,5 @@ Each login already read where the last recovery had ended. When that rises, clie
 
 ## What is left
 
-A lone server with `track_commit_timestamp` has no bookmarks, and its seal still counts with the flushed log, if no writer was open at the check. That takes `pg_last_committed_xact()` for the last record that matters.
-Two commits can swap those places within microseconds, and a rollback can follow it. But that record must also have stayed in memory from before a health check until the crash, where the server writes it within 0.2 s.
-Demanding the whole log would end all readers after any crash of a quiet server.
+A lone server with `track_commit_timestamp` has no bookmarks, and its seal still counts with the flushed log. Demanding the whole log ended idle clients beside any open transaction, so that is asked only for a client that has drawn from a sequence.
+The seal takes `pg_last_committed_xact()` for the log's last commit. Two commits can swap those places within microseconds. But the later one must also be asynchronous, the server's last, and in memory from before a health check until the crash.

@@ -7,7 +7,7 @@ outdates every plan. Each form then read its table again, two at a time and in t
 
 | Option | Outcome |
 |---|---|
-| Leave the start time out after a clean restart | Not built. A restore from a copy of the files looks the same |
+| Leave the start time out after a clean restart | Not built at first, since a restore from a copy of the files looked the same. [Now it is](#plans-that-outlive-the-server) |
 | Run rows alone until their form is planned | Not built. A row's first run on a session's backend needs a proof, which costs about what a study does, and a hot form would swamp the pool |
 | More studies at once | Not built. Each needs another new backend, and those were the main cost |
 | **One reading for a table's forms** | The memo's answer serves if it was asked for after the table was found outdated |
@@ -78,3 +78,20 @@ Two nodes, one of each build, watched the same eight restarts of 2 to 3 s. From 
 
 The backlog is as it was. By the server's log of statements over a millisecond, the first second after a restart under load had 81 logins. Reading the tables took 1.2 s, of which 0.8 went on parsing and planning that query,
 on 17 backends. 37 new session backends were swept, for 0.4 s. The server's six cores had six to seven processes ready throughout.
+
+## Plans that outlive the server
+
+A campaign with about 200 forms showed what the new studies cost. After each restart a node got through about 35 a second on saturated cores, and the next restart began them all again.
+
+A node now [has evidence](evidence-for-staying.md#asking-the-successor) of what the next server has, so the start time has left the version. A table keeps the moment of its latest study. A new backend compares its version only if the
+next server has all that could be seen at that moment. Otherwise the table is stale as before. So a failover costs only the tables that were studied since the last health check, and a restore costs all. The guards outlive it too.
+
+| Option | Outcome |
+|---|---|
+| One bookmark for all studies, and keep all plans or none | Rejected on paper. With thousands of forms some study is always under way |
+| The moment at which a version was first read | Wrong. A study can describe its statement under DDL that is then lost, and the old version's check would pass again |
+| **The moment of a table's latest study** | Chosen. A mutant that ignores it stores 1234570 for 1234567.89, in `wrong-plan-outlives-a-definition-that-a-failover-has-lost` |
+| The same for the proofs of statements that pass through | Not built. They are still read again |
+
+The offsets of time zones are asked for anew. A row that arrived before the failover keeps those of the old server, as it would for a minute after an update of the server's rules.
+[riding-out-failures](riding-out-failures.md#where-the-time-goes) has the gain.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -16,7 +17,20 @@ var unavailableClasses = [][]byte{[]byte("\x00C08"), []byte("\x00C53"), []byte("
 // tellUpTo comes ahead of the replies of a transaction. Without a bookmark they may tell of any commit so far.
 func (s *session) tellUpTo(b backend.Bookmark) {
 	if s.bounded = b.Generation != 0; s.bounded {
+		s.tellDraws()
 		s.m.pool.TellUpTo(&s.client.Told, b)
+	}
+}
+
+// tellAny comes ahead of replies that nothing bounds.
+func (s *session) tellAny() {
+	s.tellDraws()
+	s.m.pool.Tell(&s.client.Told)
+}
+
+func (s *session) tellDraws() {
+	if s.link != nil && s.link.Work.Reach.Kinds.Has(plain.Draws|plain.DrawsAny|plain.Unseen) {
+		s.client.Told.Drew(s.m.pool.Now())
 	}
 }
 

@@ -52,7 +52,7 @@ func TestClientsStayOnlyOnEvidence(t *testing.T) {
 
 func TestClientIsEndedUnlessTheSuccessorHasAllThatItWasTold(t *testing.T) {
 	const before, since Moment = 7, 8
-	d := Doubt{since: since, shared: Heritage{200, 9}, commits: map[uint64]bool{10: true}}
+	d := Doubt{since: since, drawsSince: since, shared: Heritage{200, 9}, commits: map[uint64]bool{10: true}}
 	for name, one := range map[string]struct {
 		bookmark         backend.Bookmark
 		marked, unmarked Moment
@@ -77,6 +77,19 @@ func TestClientIsEndedUnlessTheSuccessorHasAllThatItWasTold(t *testing.T) {
 		if told.AsOf(one.unmarked); d.Covers(&told) != one.ended || (Doubt{}).Covers(&told) {
 			t.Errorf("%s: ended is %t", name, !one.ended)
 		}
+	}
+}
+
+func TestSealAloneKeepsNoClientThatHasDrawn(t *testing.T) {
+	seal := commitSeal{"10", "1000"}
+	h := &history{milestones: []milestone{{lsn: 200, flushed: 100, before: 8, seal: seal}}}
+	d := h.doubtOf(Progress{}, Sighting{}, answer{Report: Report{Resumed: Resumption{Position: Position{LSN: 100}}}, seals: seals{commits: []commitSeal{seal}}})
+	var told Told
+	if told.UpTo(backend.Bookmark{}, 7); d.Covers(&told) {
+		t.Error("a reader is ended for what an open transaction has logged")
+	}
+	if told.Drew(7); !d.Covers(&told) {
+		t.Error("a client stays whose value may rest on that")
 	}
 }
 

@@ -24,7 +24,7 @@ type milestone struct {
 	lsn, horizon uint64
 	before       Moment
 	seal         commitSeal
-	sealed       uint64 // how much of the log a server needs that has the seal
+	flushed      uint64 // how much of that log was on the disk
 	quiet        bool   // no transaction that has written was open
 }
 
@@ -91,7 +91,7 @@ func (u *Upstream) DoubtSince(b backend.Bookmark) Doubt {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.Generation()-b.Generation+u.history.crashes.Load() > 1 {
-		return Doubt{since: always}
+		return Doubt{since: always, drawsSince: always}
 	}
 	return u.history.lastDoubt
 }
@@ -168,9 +168,12 @@ func (h *history) sharedWith(p Progress, seen Sighting, next answer) Heritage {
 // doubtOf returns which replies may have told of a commit that the next run lacks.
 // Their clients are ended, so whatever proves more of a successor belongs here.
 func (h *history) doubtOf(p Progress, seen Sighting, next answer) Doubt {
-	d := Doubt{since: always, shared: h.sharedWith(p, seen, next), commits: next.commits}
+	d := Doubt{since: always, drawsSince: always, shared: h.sharedWith(p, seen, next), commits: next.commits}
 	for _, m := range h.milestones {
-		if d.shared.has(m.lsn, m.horizon) || m.sealed <= next.Resumed.LSN && slices.Contains(next.seals.commits, m.seal) {
+		sealed := m.flushed <= next.Resumed.LSN && slices.Contains(next.seals.commits, m.seal)
+		if d.shared.has(m.lsn, m.horizon) || sealed && m.lsn <= next.Resumed.LSN {
+			d.since, d.drawsSince = m.before, m.before
+		} else if sealed {
 			d.since = m.before
 		}
 	}
@@ -214,8 +217,7 @@ func (h *history) lastSeals() (seals []commitSeal) {
 // mostMilestones outlast a minute or two in which a standby gets nothing.
 const mostMilestones = 256
 
-// pass takes what a check has read, and how much of the log was on the disk. While no transaction writes, what a successor needs does not grow,
-// and what is not on the disk may be only what reads have logged.
+// pass takes what a check has read, and how much of the log was on the disk. While no transaction writes, what a successor needs does not grow.
 func (h *history) pass(m milestone, flushed uint64) {
 	n, last := len(h.milestones), h.latest()
 	if n > 0 && last.quiet && m.quiet && last.horizon == m.horizon {
@@ -223,9 +225,7 @@ func (h *history) pass(m milestone, flushed uint64) {
 	} else if n == mostMilestones {
 		h.milestones = slices.Delete(h.milestones, 1, 2)
 	}
-	if m.sealed = m.lsn; m.quiet {
-		m.sealed = min(m.lsn, flushed)
-	}
+	m.flushed = min(m.lsn, flushed)
 	h.milestones = append(h.milestones, m)
 }
 

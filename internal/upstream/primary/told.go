@@ -20,6 +20,7 @@ type Told struct {
 	bookmark backend.Bookmark
 	marked   Moment // when it got that
 	unmarked Moment // by when the node had all else that it has been told since
+	drew     Moment // when it last may have drawn from a sequence, outside a flush
 }
 
 // UpTo takes a reply whose bookmark covers all earlier ones too.
@@ -34,6 +35,13 @@ func (t *Told) AsOf(m Moment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.unmarked = max(t.unmarked, m)
+}
+
+// Drew takes a reply that may have a sequence's value. That can rest on what a transaction has logged which has not committed.
+func (t *Told) Drew(now Moment) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.drew = now
 }
 
 // Clear says that the replies so far have told of no commit.
@@ -58,17 +66,22 @@ func (h Heritage) has(lsn, horizon uint64) bool {
 
 // Doubt says which replies may have told of a commit that a new primary lacks. Its zero value is none.
 type Doubt struct {
-	since   Moment          // it has all from before this
-	shared  Heritage        // and this
-	commits map[uint64]bool // and the commits of these transactions
-	inPlace bool            // or all that was on the primary's disk
+	since      Moment          // it has all commits from before this
+	drawsSince Moment          // and all the log from before this
+	shared     Heritage        // and this
+	commits    map[uint64]bool // and the commits of these transactions
+	inPlace    bool            // or all that was on the primary's disk
 }
 
 // Covers reports whether a client may have had such a reply.
 func (d Doubt) Covers(t *Told) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return d.since != 0 && (t.unmarked >= d.since || t.marked >= d.since && !d.has(t.bookmark))
+	since := d.since
+	if t.drew >= d.drawsSince {
+		since = d.drawsSince
+	}
+	return since != 0 && (t.unmarked >= since || t.marked >= since && !d.has(t.bookmark))
 }
 
 func (d Doubt) has(b backend.Bookmark) bool {
