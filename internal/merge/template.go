@@ -192,17 +192,11 @@ func (e *Engine) decide(t *template, s *study) *verdict {
 		err := e.studies.run(e, t, s, func(b *flush.Backend) (err error) {
 			asked = true
 			defer func() { read = e.pool.ReadIn(b.Run()) }()
-			in, old, since := t.key.scope.Value(), t.verdict.Load(), batch.Never
+			old, since := t.verdict.Load(), batch.Never
 			if pause == retryPause {
 				since = old.outdatedAt(e)
 			}
-			if v.planned, err = e.renew(b, in, old, since); v.planned != nil {
-				v.born = old.born
-			} else if err == nil {
-				if v.planned, err = e.study(b, in, t.form, since); v.planned != nil {
-					v.description.Learnt = old.learnt(v.description, e.pool.Now())
-				}
-			}
+			err = e.replan(b, t, v, old, since)
 			if v.planned != nil {
 				s.partitions = len(v.plan.Table.Members) - 1
 			}
@@ -232,4 +226,17 @@ func (e *Engine) decide(t *template, s *study) *verdict {
 		}
 		time.Sleep(pause)
 	}
+}
+
+// replan gives v the plan of t, by its old verdict if that can be renewed.
+func (e *Engine) replan(b *flush.Backend, t *template, v, old *verdict, since time.Duration) (err error) {
+	in := t.key.scope.Value()
+	if v.planned, err = e.renew(b, in, old, since); v.planned != nil {
+		v.born = old.born
+	} else if err == nil {
+		if v.planned, err = e.study(b, in, t.form, since); v.planned != nil {
+			v.description.Learnt = old.learnt(v.description, e.pool.Now())
+		}
+	}
+	return err
 }
