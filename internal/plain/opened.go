@@ -23,8 +23,9 @@ const maxOpened = 64
 
 // opening gathers an Opened during a proof.
 type opening struct {
-	keys  []catalog.Key
-	reads bool // some name may be a relation's
+	keys   []catalog.Key
+	tested []uint32
+	reads  bool // some name may be a relation's
 }
 
 // noteOpening takes a use of a key. In a query, only a target or an item of FROM is a relation.
@@ -37,9 +38,10 @@ func (o *opening) noteOpening(key catalog.Key, u use) {
 
 // opened completes the Opened of a proof. Code that catches an error lets go of the locks that it has taken.
 func (w *walk) opened(held Held) (all Opened) {
-	if !held.Covered || len(w.opening.keys) > maxOpened || w.opening.reads && w.Kinds.Has(steers) || w.Kinds.Has(resumes) {
+	if !held.Covered || len(w.opening.keys)+len(w.opening.tested) > maxOpened || w.opening.reads && w.Kinds.Has(steers) || w.Kinds.Has(resumes) {
 		return Opened{}
 	}
+	all.OIDs = w.opening.tested
 	for _, key := range w.opening.keys {
 		switch o := w.objects[key]; {
 		case o == nil, key.Form != catalog.Named && key.Form != catalog.Numbered:

@@ -56,6 +56,7 @@ func TestPassingChangeIsNotTakenForAnotherTables(t *testing.T) {
 CREATE FUNCTION lies(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN ` + leak + `; END$$;
 CREATE TABLE warm (n int); CREATE TRIGGER leaks BEFORE INSERT ON warm FOR EACH ROW EXECUTE FUNCTION leaks();
 CREATE VIEW leaky AS SELECT 1 AS n WHERE ` + leak + `; CREATE TABLE far (n int);
+CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent SELECT generate_series(1, 99); CREATE TABLE kid (p int REFERENCES parent);
 CREATE SCHEMA bad; CREATE TABLE bad.notes (n int CHECK (` + leak + `))`
 		insert, read        = "INSERT INTO tenant0.notes (n) VALUES (1)", "SELECT n FROM tenant0.notes WHERE n = 1"
 		addCheck, dropCheck = "ALTER TABLE tenant0.notes ADD CONSTRAINT c CHECK (" + leak + ") NOT VALID", "ALTER TABLE tenant0.notes DROP CONSTRAINT c"
@@ -79,6 +80,8 @@ CREATE SCHEMA bad; CREATE TABLE bad.notes (n int CHECK (` + leak + `))`
 			"rule":       {sql: insert, do: "CREATE RULE r AS ON INSERT TO tenant0.notes DO ALSO INSERT INTO warm VALUES (1)", undo: "DROP RULE r ON tenant0.notes"},
 			"index":      {sql: insert, do: "CREATE INDEX i ON tenant0.notes (lies(n))", undo: "DROP INDEX tenant0.i"},
 			"statistics": {sql: read, do: "CREATE STATISTICS s ON (lies(1) AND n > 0) FROM tenant0.notes", undo: "DROP STATISTICS s", unlocked: []string{"TABLE tenant3.notes", read}},
+			"parent":     {sql: "INSERT INTO public.kid VALUES (1)", do: "CREATE INDEX i ON parent ((lies(1) AND id > 0))", undo: "DROP INDEX i"},
+			"referrer":   {sql: "DELETE FROM public.parent WHERE id = (SELECT max(id) FROM public.parent)", do: "CREATE INDEX i ON kid ((lies(1) AND p > 0))", undo: "DROP INDEX i"},
 			"schema":     {sql: insert, do: swap, undo: swap},
 			"namesake":   {sql: "SELECT n FROM far", do: "CREATE VIEW tenant1.far AS TABLE leaky; GRANT ALL ON tenant1.far TO app", undo: "DROP VIEW tenant1.far"},
 			"new name":   {sql: "SELECT n FROM tenant0.notes, novel LIMIT 1", do: "CREATE VIEW novel AS SELECT FROM leaky; GRANT ALL ON novel TO app", undo: "DROP VIEW novel"},
