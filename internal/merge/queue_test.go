@@ -1,6 +1,8 @@
 package merge
 
 import (
+	"cmp"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,4 +28,23 @@ func TestUnusedQueuesAreForgotten(t *testing.T) {
 			t.Error("a queue in use was forgotten")
 		}
 	})
+}
+
+func TestSharedQueueOfLoneRowsTakesSmallerBatches(t *testing.T) {
+	worthOf := func(rows, tables int) float64 {
+		q, shapes := new(queue), make([]shape, tables)
+		var entries []batch.Entry[*row]
+		for i := range rows {
+			s := &shapes[i%tables]
+			s.table = cmp.Or(s.table, new(table))
+			entries = append(entries, batch.Entry[*row]{Row: &row{shape: s}})
+		}
+		for range 200 {
+			q.weigh(entries)
+		}
+		return math.Round(q.rows.Worth)
+	}
+	if lone, one, few := worthOf(40, 40), worthOf(40, 1), worthOf(3, 3); lone != smallRowsAFlush/4 || one != smallRowsAFlush || few != smallRowsAFlush {
+		t.Errorf("a flush is worth %v rows of many tables, %v of one, and %v of a few", lone, one, few)
+	}
 }
