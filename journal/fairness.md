@@ -38,3 +38,17 @@ So we believe that what is left is the commit, which must write out the flood's 
 The flood lost 4 to 7% to the quiet rows' own flushes, and the variants ran in a fixed order. The main job comes first, so the share was then cut to a tenth, which we have tried only in the model.
 
 **A wrong guess:** that the benchmark's 13 to 32 times were the node's. Its quiet clients share a process with the flood's, and on a busy machine mostly waited for that. On the quiet one it showed 3 to 6 times.
+
+## Beside a direct client
+
+What could a node do at best? A quiet client with a direct connection shows that, since it meets only the server. Two `pgbench` processes each sent 400 inserts a second for 4 s, one directly and one through the node that had the flood.
+A quiet machine with 32 cores, PostgreSQL 18 on eight of them, its log on the disk; one run each.
+
+| p50, p90, p99 in ms | Direct | Through the node | The flood, thousand rows a second |
+|---|---|---|---|
+| No flood | 0.53, 0.88, 1.49 | 0.87, 1.29, 2.15 | 0.3 |
+| A flood at a set rate | 1.14, 1.80, 2.54 | 1.69, 2.56, 3.71 | 70 |
+| A flood at full speed | 1.09, 1.99, 3.83 | 1.66, 3.07, 6.24 | 122 |
+
+At 70,000 rows a second a quiet insert's p99 is 1.7 times its own, by either way. At full speed it is 2.9 times through the node, and **2.6 times directly.** So the target of 2 is missed on the server, and no order of work in the node can meet it.
+Only holding the flood back would, at up to 40% of the main job's rate. We did not build that. The commit's share was still not timed apart.

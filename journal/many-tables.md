@@ -28,6 +28,11 @@ Sessions waited 20 ms each for the one backend that reads definitions. The slowe
    A renaming takes no lock that a user of the schema would wait for, so a commit that is visible and not yet announced is found in the lock table.
 3. **The same round trip begins the counts anew,** so the next transaction needs no mark.
 4. **DDL on another table refutes no check.** See below.
+5. **A backend loads all schemas** once its looks at the lock table, 150 to 250 µs each, have cost as much as that does: 45 ms for 10,000. It then reads only relations.
+6. **Marks and explanations run under one path.** A change of tenant made the server analyse each of them again. With 5, the 250 tenants cost 107 µs a row against 127, in one run each; alone, 112 and 119 against 122 and 120.
+7. **Look-ups stay prepared on a client's backend,** for nodes that have no spare one. With 12 healthy nodes that showed nothing; it is meant for a hundred that are overloaded, and was not measured there.
+
+The first four were built and measured together; the table above has the share of each.
 
 ## Telling whose table has changed
 
@@ -44,6 +49,7 @@ open each of its tables. If that reads no columns, nothing has gone. It is a whi
 | A backend that has met extended statistics | Their drop does not wait for a transaction |
 | A transaction that has also read functions or types | Their [explanation](first-uses.md) rests on no relation's having changed |
 
+The table at the other end of a foreign key is opened too, since its test plans a query there. We had missed that, and a model that had not written this leaked a setting by it.
 With the test of the tables switched off, a passing check, rule, index, statistics object, namesake and new name each leaked a setting in `otherddl_test.go`. Without the first line, a lock leaked.
 
 | Judged on paper | Why not |
@@ -54,3 +60,20 @@ With the test of the tables switched off, a passing check, rule, index, statisti
 | Compare only the rows of the schemas that the proofs name | A function can load another schema's table by a computed name, and a later transaction then reads nothing |
 
 **A wrong guess:** that a witness needs no planting. A sweep drops prepared statements, so the next explanation found it new, and was swept again, for as long as DDL came. The mark now plants it, once a backend has needed it.
+
+## At full size, and the miss
+
+A quiet machine with 32 cores, PostgreSQL 18 on eight of them, 64 clients; from the 8th to the 11th second, with changes 1 to 6. The audits' verdicts were not kept.
+
+| Three runs | Transactions a second | The server's µs for each | Typical and slowest 1%, ms |
+|---|---|---|---|
+| Direct | 10,500; 10,800; 11,500 | 705; 684; 640 | 5.4; 14 |
+| Through a node | 2,692; 3,058; 2,689 | 1,764; 1,562; 1,694 | 23; 50 |
+
+That is 0.23 to 0.28 of direct, where it was 0.03 to 0.05. The target of 0.6 is **missed.** With the first four changes alone, one earlier run gave 0.30, on a host where direct connections got 7,300, and 0.42 with no DDL.
+So 5 and 6, and further turns for a long line of look-ups, showed no gain here.
+
+**What stops it.** The server is 60% busy, so the clients wait: a transaction has its own three or four round trips, and then up to four of ours, for the verifying, the mark, the explanation and the witness.
+DDL comes more often than a table is used, so nearly each transaction must have its table verified, and each DDL sends all that are under way through a second look-up.
+Even with no waiting, the server's cost bounds the ratio at 0.43. The watching backend above would remove the verifying, and an explanation that shares the check's write would remove a round trip.
+That was left out because it sets the path, which must not happen in a block that has not ended after all.

@@ -61,3 +61,34 @@ An 8-core primary, three nodes and 4,000 clients, on a 32-core host that others 
 Their checks and looks cost about as much as the statements. The first seconds go to 100 to 240 new backends, each of which reads its catalog and plans the node's queries.
 
 The 250 tenants cost the server 129 µs a row against 286, and leave it half idle: each client waits for a flush of 48 rows. Two thirds of that flush is the statements over arrays, each for one row. A guarded statement for one row was not built.
+
+## A row for each table
+
+250 tenants, with one client each and 1% each of bad rows, reads and transactions. The server's CPU for a row, on four busy cores:
+
+| | µs |
+|---|---|
+| The least: a prepared `INSERT .. VALUES`, 32 to a transaction, over 250 tables | 19; over 31 tables, 10 |
+| The guarded statement over arrays in its place | 31; over 31 tables, 23. With scalars in place of `unnest`, 29 and 17 |
+| A load of good inserts only, with the flush's look and commit | 58 |
+| With the bad rows, which turn on guards and are replayed under their tenant's path | 89 |
+| With the reads and transactions, each of which changes a backend's path | 114 |
+
+So the statement is a quarter of the cost, and we were wrong to blame it. At full size the server was half idle, since each client waited for a flush of 47 rows.
+The law for a batch's size took a flush's fixed cost for twenty rows. But a table's only row costs four times as much as one that shares a statement, so there it is five.
+
+A quiet machine with 32 cores, PostgreSQL 18 on eight of them; three runs of 1.5 s, from the third second on.
+
+| | Thousand rows a second | Rows a flush | The server's µs a row | p99, ms |
+|---|---|---|---|---|
+| Direct | 27.8, 25.3, 30.1 | | 243, 264, 224 | 24 to 28 |
+| Before | 31.0, 31.4, 33.5 | 47 | 116, 116, 104 | 12 to 19 |
+| **A fixed cost of five rows** | 46.4, 44.7, 49.6 | 26 | 128, 134, 119 | 9 to 10 |
+| Eight lanes, each with its share of the tables and a backend that it prefers ([patch](lanes-of-tables.patch)) | 41.7, 42.0, 44.4 | 16 | 137, 138, 131 | 11 to 14 |
+| Four lanes; twelve | 31 to 35; 40 to 43 | 33; 11 | 102 to 116; 147 to 157 | |
+
+That is 1.65 to 1.77 times direct, so 2 is **missed.** The five was a constant in that run. The queue now derives it from the share of lone rows, which was not measured at full size.
+The server is then 75% busy, and at 127 µs a row could give 2.3 times at most. Half of that is the 3% of requests that lease a backend.
+
+**Lanes lost here, but win with more tables than a backend keeps statements for.** 2,000 tenants got 54,400 and 58,900 rows a second at 131 and 122 µs, against 19,300 at 383 in one run without.
+95% of their flushes found their own backend. But the first plans then came after 2.4 and 2.8 s, not 1.1, and eight lanes of one flush each suit only one node and eight cores. They need a rule for their number.
