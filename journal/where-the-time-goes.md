@@ -69,3 +69,21 @@ So the work to do is, in order: open no backends while commits wait for the log,
 
 Written first. Nodes now open few backends in a stall, keep a table's rows in one statement, bound a backlog's claims, spread a burst of replies and lend backends at once. Each helped on one machine.
 Do they end the long tail where the standby's link and the interfaces' queues are real, and do a hundred nodes hold the load? The cluster is the same, and the hundred share its sixteen machines.
+
+The answer, on build `2b3b9c94`, one run each, with clean audits. This primary's host took 9% of its cores, against 1% before.
+
+| | 3 nodes | 16 nodes | 100 nodes |
+|---|---|---|---|
+| Rows/s | 69,300 | 69,100 | 19,900 |
+| p50 and p99, ms | 33, 118 | 96, 6,200 | 27,000, 69,000 |
+| Parked; a flush, ms | 3.5; 25 | 141; 67 | 708; 181 |
+| The primary's CPU for a row, µs | 56 | 66 | 299 |
+| Rows by `COPY` | 69% | 93% | 94% |
+| Most backends | 117 | 326 | 374 |
+| Packets sent again | None | None | 0.02% |
+
+- **Three nodes had no bad second,** but met no great burst of WAL either. The log shows that the 30 MB/s more in the late seconds are an automatic vacuum's whole pages. So this run does not show that the tail is cured.
+- **Sixteen met one,** of 200 MB/s for 3 s, and took 30 s to recover. Their flushes had only 170 to 250 rows meanwhile, and 10 to 30 backends waited for pages.
+- **A hundred collapsed before the first row.** Two more runs with the server's log and `pg_stat_statements` showed why. The clients' logins made the nodes log in at the primary 100 to 230 times a second, with one time zone too.
+  That slowed the clients' logins to 50 to 85 s, which kept it going. New backends then planned the look-up of definitions 1,386 times in 19 s. The idle standby spent two cores on the nodes' visits.
+  The runs that had held a hundred nodes before let the clients come over 22 s, and so never met this.
