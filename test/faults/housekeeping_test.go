@@ -25,7 +25,7 @@ func TestSessionOutlivesACutBehindAPlainStatement(t *testing.T) {
 			rule, hit := c.at(n)
 			r.setRule(func(m faultlink.Message) faultlink.Action {
 				switch {
-				case m.Is(faultlink.ToServer, 'Q') && bytes.Contains(m.Body, []byte(sql)):
+				case m.Dir == faultlink.ToServer && bytes.Contains(m.Body, []byte(sql)): // in a Query, or in a Parse if it shares plans
 					carrier.Store(m.Link)
 				case m.Link != carrier.Load():
 				case answered.Load():
