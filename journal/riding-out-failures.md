@@ -20,10 +20,36 @@ Three nodes, PostgreSQL 15, everything on four cores of a busy machine. A cell h
 | Patroni restarts a crashed server | 5.2 | 205 | 91 | 49 | 82 |
 
 No client was disconnected with nothing under way, and no held statement failed. **The aim of a normal p99 within 2 s is missed.** The load makes up for all that fell due in the outage,
-so each client sends back to back until then, and the p99 is that of a saturated cluster. Whether a load that drops its backlog would meet it was not tried.
+so each client sends back to back until then, and the p99 is that of a saturated cluster. A load that drops its backlog [does meet it](#where-the-time-goes).
 
 A last round on a busy machine found two needless disconnections. A switchover with no pause ended 211 clients, most likely because the shutdown cut commits' waits short, which I had just made count against the standby. Only a cancel does now.
 And in the campaign a crash ended all clients of an upgraded node's older process, which reads no standby. The newest process now tells it what the standby has shown.
+
+## Where the time goes
+
+`carpoolbench run --standby --clients 9000 --rate 70000 --event failover --every 500ms`, with three nodes on 32 quiet cores. The standby was promoted 1.6 s after the crash. One run, with a clean audit.
+
+| Half second | Rows/s | p99, ms | The server's CPU for a row, µs |
+|---|---|---|---|
+| Calm | 70,000 | 16 | |
+| Of the promotion | 12,000 | 1,642 | 320 |
+| Second | 73,000 | 1,360 | 88 |
+| Third | 150,000 | 1,049 | 44 |
+| Fourth | 182,000 | 712 | 36 |
+| Fifth | 136,000 | 339 | 34 |
+| Sixth | 70,000 | 9.5 | |
+
+**The limit.** 115,000 rows fall due in the outage, and the server takes 110,000 a second more than the load. So no proxy could be normal in under 1.05 s. We take 2.4 s.
+The first second is lost to a cold server. It spends about 4 s of CPU more than a warm one would, which is 50 ms for each of 88 new backends. I take that for page faults and empty caches, and did not profile it.
+Of its processes, 5 to 8 were computing, and 3 to 6 waited for a buffer or the lock manager. The slowest rows were those that fell due first.
+
+| Design | Outcome |
+|---|---|
+| [Keep the plans](replanning.md#plans-that-outlive-the-server) | Kept. With 200 tables and no backlog, a trial that kept all plans was normal after 1 to 1.3 s, against 2.2 s. That was two runs each on a busy machine. It does nothing for one table |
+| Warm backends on the standby ahead of time | Not built. A node would hold its whole share on every standby, for each role, and a standby cannot run the insert that warms it |
+
+The backlog decides it. With `--shed 500ms`, clients drop what is over half a second late, as a producer with a deadline does. Then the p99 was 115, 32 and 11 ms in the first three half seconds, against 12 when calm.
+With 16,000 clients it was 102, 57 and 10. On separate machines at full size the backlog went at only 80,000 to 105,000 rows/s, and **the p99 took 10 s.**
 
 ## A node dies at peak
 
@@ -36,7 +62,10 @@ And in the campaign a crash ended all clients of an upgraded node's older proces
 | 3 | 0 | 790 | 11 | 481, 147, 10, 9 |
 
 So its own clients are served within 2 s, and the p99 is as before within one. These figures include the displaced clients, who are a third of all, so **they do not show whether the others kept a p99 of 100 ms.**
-The command now reports the others alone. The p99 of 60 to 96 ms in calm seconds of two runs is not explained. With 4,000 clients and no TLS it was 6 to 9.
+The command now reports the others alone. In a later run they had no error, and a p99 of 67, 47, 21, 26 and 15 ms, against 17 before. The displaced were back in 788 ms.
+With one of 16 nodes killed on separate machines, **the others' p99 was 682 and 400 ms for 2 s.**
+
+The p99 of 60 to 96 ms in calm seconds has not come back since this command prepares the server's log files, as `run` always did. So the server was most likely filling new ones with zeros.
 
 ## A slow machine
 
@@ -63,4 +92,16 @@ The first node back finds no peer, and claims the whole server. In a pause each 
 | Before | For 2.8 s or more in three of them, until the idle backend was closed |
 | A node closes its idle backends that claim more than it does | In one, at 0.7 s, and no longer at 1.4 s |
 
-That is just when the held statements arrive. It explains the budgets. I did not reproduce the wait of 30 s, so it may have had a further cause.
+That is just when the held statements arrive. It explains the budgets, but not the wait.
+
+## A refusal after 30 s
+
+I reproduced that on saturated cores, with the release too, by an upgrade and two restarts in pauses. A held statement's 30 s run on from one pause into the next. Each restart began about 200 studies again, at 35 a second,
+so a statement near the end of that queue was still waiting when the next pause came. The refusal was true: nothing had run. [Plans now outlive a restart](replanning.md#plans-that-outlive-the-server). I did not repeat the run since.
+
+## An independent campaign with default settings
+
+A campaign that shares no code with the project had only run with `upstream-fenced` and commit timestamps. Without them I ran six seeds on PostgreSQL 15 and 18, about 290,000 attempts, with an operator who answers a node's request for `USE` after 2 s.
+No row was lost or doubled. `USE` was needed when an old primary came back, and when a node restarted beside a dead host. The other reports were refusals that the manual describes, and known issues.
+
+Two earlier reports said that a client got 08006 though nothing of its own was open on the lost backend. When such reports came again, the relays' log showed the checker's error. It keeps one link for each row, and a flush that was rolled back had replaced the open one.

@@ -82,6 +82,13 @@ Either could be closed by ending clients at every crash, or at every synchronous
 A backend notices a dead node by `client_connection_check_interval`. Lists of cancel keys on disk covered clients that had raised it, but not for a node with an empty disk. A longer value is now refused, at login and wherever the proof sees it.
 Code that cannot be read can still raise it. Nothing on the server tells such a backend from a direct client's, so [a pause waits for both](orphans.md).
 
+## Looking at standbys
+
+Each node logged in at each standby every 2 s, which is 50 logins a second from 100 nodes. From seven nodes on, a node keeps its connection there, for so long that all together log in about three times a second.
+A promotion shows on that connection as soon. An address that passes to another machine shows only at the next login. I did not measure the standby's CPU.
+
+A node also looks as soon as a new standby attaches to the primary. Until it has seen that one follow, a failover to it needs `USE`.
+
 ## Left out
 
 A shared disk that returns to a host which the node has left needs `USE`, even with `upstream-fenced`. It looks the same as a stale copy that has got ahead, and in a trial a false `upstream-fenced` lost rows there.
