@@ -84,7 +84,7 @@ CREATE SCHEMA bad; CREATE TABLE bad.notes (n int CHECK (` + leak + `))`
 			"referrer":   {sql: "DELETE FROM public.parent WHERE id = (SELECT max(id) FROM public.parent)", do: "CREATE INDEX i ON kid ((lies(1) AND p > 0))", undo: "DROP INDEX i"},
 			"schema":     {sql: insert, do: swap, undo: swap},
 			"namesake":   {sql: "SELECT n FROM far", do: "CREATE VIEW tenant1.far AS TABLE leaky; GRANT ALL ON tenant1.far TO app", undo: "DROP VIEW tenant1.far"},
-			"new name":   {sql: "SELECT n FROM tenant0.notes, novel LIMIT 1", do: "CREATE VIEW novel AS SELECT FROM leaky; GRANT ALL ON novel TO app", undo: "DROP VIEW novel"},
+			"new name":   {sql: "SELECT FROM novel", do: "CREATE VIEW novel AS SELECT FROM leaky; GRANT ALL ON novel TO app", undo: "DROP VIEW novel"},
 		} {
 			t.Run(name, func(t *testing.T) {
 				a.MustQuery(t, "RESET work_mem")
