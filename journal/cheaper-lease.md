@@ -8,7 +8,7 @@ We expected the check to be the cause. It was the smallest of three: **plans tha
 ## Where the time goes
 
 A quiet machine, with 8 cores for PostgreSQL 18 and 4 for the node or four PgBouncers; 1,000 clients and 32 backends. Another load ran on its other 16 cores. Medians of three alternating runs of 3 s.
-PgBouncer is 1.18 here, which cannot run the prepared loads, so those are beside 32 direct connections. *Before* is `f7737b22`.
+PgBouncer is 1.18 here, which cannot run the prepared loads, so those are beside 32 direct connections. *Before* is `f7737b22`, and *after* also has other work. The host was busy during the gateway's runs before.
 
 | For each transaction | `BEGIN`, insert, `COMMIT` | TPC-B | Call | Gateway |
 |---|---|---|---|---|
@@ -18,7 +18,7 @@ PgBouncer is 1.18 here, which cannot run the prepared loads, so those are beside
 | Busy afterwards: server, node | 56%, 80% | 64%, 79% | 72%, 68% | 59%, 89% |
 | The limit: PgBouncer's cost on both machines | 27, at 8 busy cores | 9.5 | 37 | 24 |
 | Round trips to the server: ours, PgBouncer's | 2, 3 | 6, 7 | 1 with two replies, 1 | 3, 4 |
-| Sends and receives, as traced: ours, PgBouncer's | 5 and 11, 6 and 7 | | 2 and 5, 2 and 2 | |
+| Sends and receives, as traced: ours, PgBouncer's | 5 and 11, 6 and 7 | | 2 and 5, 3 and 3 | |
 
 The limit is the rate at which the server's cores would be full at the other's cost. Nobody reaches it, since 32 backends also wait for the log.
 A request's time is nearly all its wait for a backend: the gateway's median was 107 ms and its p99 130, with no tail of its own.
@@ -83,9 +83,11 @@ But where the block holds nothing else, `ROLLBACK` and the same `BEGIN` undo it 
 
 Four of the new plays at first passed without meeting a guard, since their first statement had dropped the plans. Counting the undone statements by hand showed that, and with it that JDBC's transactions had never shared a plan.
 
+Six clients drew such blocks at random for 20 s beside constant DDL, on 15 and 18, and each reply was compared with a direct one. Only an error's context differed, once: on 15 it had a further line, probably because the statement had run twice in one transaction.
+
 ## What stands in the way
 
-- **Short transactions, TPC-B and the gateway** need a node that costs no more than PgBouncer outside its sends. An event loop in place of goroutines could save at most the 8% of the two-thread run.
+- **Short transactions, TPC-B and the gateway** need a node that costs no more than PgBouncer outside its sends. An event loop in place of goroutines could save about the 5% that the two-thread run did.
 - **In the main job** a transaction still costs the primary about 500 µs: with 5% of them a row took 59, 58 and 51 µs against 34, 28 and 27, and the rate was 0.56, 0.47 and 0.55, on four cores. Before, it took 57, 52 and 56.
   In a profile the client's own insert, commit and messages were 340 µs, the check 80, and marks and look-ups 35. So even a free check would miss 330.
 - **A write that runs code behind other work in its block** still drops the plans, and so does a block that begins with `SET LOCAL`. Only a savepoint could undo the first, and the second may be followed by `SET TRANSACTION`.

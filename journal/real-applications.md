@@ -90,6 +90,24 @@ Samples of the server's stacks, from one run each through a node, show the limit
 So the first two cannot reach 0.9 while [a function's plans serve only their maker](steady-plans.md). Nothing further was tried for them.
 For DBOS, [a higher limit on busy backends, or none](busy-backends.md#growth-by-the-wait-for-a-core), gained nothing this time, so the manual no longer advises it.
 
+## With shared plans
+
+After [the cheaper lease](cheaper-lease.md), with GORM and kine added. PostgreSQL 18 had two cores, a pooler one and the program one, while test suites kept the machine's load over 100.
+That slows both poolers more than direct connections. The node had a budget of 100 backends, and PgBouncer 1.26 24. Three alternating runs of 3 s after 6 s; GORM's and kine's answers were compared, and the jobs only counted.
+
+| Program, and a job | Node | PgBouncer | Direct | Server's ms a job: node, PgBouncer |
+|---|---|---|---|---|
+| River 0.53 | 1,056, 797, 1,000 | 1,013, 1,597, 1,365 | 2,539, 4,204, 2,180 | 1.1, 0.55 |
+| graphile-worker | 639, 675, 637 | 1,006, 1,100, 1,015 | 952, 1,157, 1,224 | 2.3, 1.5 |
+| DBOS | 161, 134, 150 | 127, 151, 128 | 336, 365, 256 | 6.5, 5.8 |
+| GORM: two creates, a read with its children, an update | 611, 582, 725 | 458, 534, 1,037 | 1,331, 1,328, 1,631 | 1.2, 0.9 |
+| kine 0.14: a create, an update and a read | 620, 580, 483 | 628, 922, 296 | 532, 711, 1,155 | 1.3 to 3.3, 1.6 to 6.7 |
+
+River was the worst before that change, at 0.18 and 0.32 in two runs, and 2.1 ms a job. Half of its inserts dropped their backend's plans, and now under 1% do. One quieter run gave 0.87, and two later ones 0.42 and 0.83.
+Beside its insert's 400 µs it still pays 105 for the guard, 43 for the check, and 46 and a round trip for a look ahead of each lease, since its index has compiled code.
+graphile-worker has the same three. It also polls 1.4 to 2.5 times for each job, against 1.1 where its `LISTEN` is dropped.
+kine's inserts and reads all merge. We take its swings to come from a prepared query whose plan was made on an empty table.
+
 ## Their own tests
 
 River's main package passed its 730 tests on `385ae8a`. On `cbce7b8`, pg-boss 10.4.0 passed its 190, and PostgreSQL 19's regression tests differed from a direct run in the
