@@ -13,7 +13,7 @@ import (
 
 // queueOfParse returns the queue for such a Parse. A literal may run a domain's check, or pin the backend by its time.
 func (s *session) queueOfParse(st *prepared.Statement) pool.Purpose {
-	if st == nil || s.summaryOf(st).Strings && (hasContainer(st.SQL, s.env.Dialect) || len(classify.ClockLiterals(st.SQL, s.env.Dialect)) > 0) {
+	if st == nil || s.summaryOf(st).Strings && (classify.HasContainer(st.SQL, s.env.Dialect) || len(classify.ClockLiterals(st.SQL, s.env.Dialect)) > 0) {
 		return pool.Prepare
 	}
 	return pool.PrepareAtOnce

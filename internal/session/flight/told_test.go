@@ -1,4 +1,4 @@
-package session
+package flight
 
 import (
 	"testing"
@@ -24,7 +24,7 @@ func TestOnlyRepliesThatShowNoDataTellOfNoCommit(t *testing.T) {
 		"another notice":    {notice("01000"), true},
 		"a part":            {refusal[:len(refusal)-2], true},
 	} {
-		if got := mayTellOfCommit(c.replies); got != c.tells {
+		if got := MayTellOfCommit(c.replies); got != c.tells {
 			t.Errorf("%s: got %t", name, got)
 		}
 	}
