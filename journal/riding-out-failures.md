@@ -25,6 +25,8 @@ so each client sends back to back until then, and the p99 is that of a saturated
 A last round on a busy machine found two needless disconnections. A switchover with no pause ended 211 clients, most likely because the shutdown cut commits' waits short, which I had just made count against the standby. Only a cancel does now.
 And in the campaign a crash ended all clients of an upgraded node's older process, which reads no standby. The newest process now tells it what the standby has shown.
 
+With [bookmarks](evidence-for-staying.md#asking-the-successor), on PostgreSQL 18, all six faults passed again in one run. The first row came 0 to 103 ms after a direct commit.
+
 ## Where the time goes
 
 `carpoolbench run --standby --clients 9000 --rate 70000 --event failover --every 500ms`, with three nodes on 32 quiet cores. The standby was promoted 1.6 s after the crash. One run, with a clean audit.
@@ -97,7 +99,10 @@ That is just when the held statements arrive. It explains the budgets, but not t
 ## A refusal after 30 s
 
 I reproduced that on saturated cores, with the release too, by an upgrade and two restarts in pauses. A held statement's 30 s run on from one pause into the next. Each restart began about 200 studies again, at 35 a second,
-so a statement near the end of that queue was still waiting when the next pause came. The refusal was true: nothing had run. [Plans now outlive a restart](replanning.md#plans-that-outlive-the-server). I did not repeat the run since.
+so a statement near the end of that queue was still waiting when the next pause came. The refusal was true: nothing had run. [Plans now outlive a restart](replanning.md#plans-that-outlive-the-server).
+With that, the same two seeds had 20 and 64 refusals with 53000, where they had 109 and 274. The machine's load differed. So restarts every few seconds on saturated cores can still starve a statement.
+
+One of those runs ended 80 clients with 57P01. A second shutdown came 31 ms after a node had taken the restarted server. Most likely no check had sealed that run yet, so nothing showed that its end was clean.
 
 ## An independent campaign with default settings
 
