@@ -56,3 +56,18 @@ With the primary 20 ms away a login asks the server once, and the insert once. P
 | The node, taking an answer of up to a second before ([patch](login-ahead-of-its-answer.patch)) | 719; 819 | 36; 31 |
 
 The last admits a role whose `NOLOGIN` has just committed, and gives a new client old defaults. No design avoids that round trip and stays right, since the client may have heard of the commit by another way. So half of PgBouncer's rate is the limit there, and the node is at it.
+
+## Logins that go on beside the load
+
+On separate machines, 40,000 clients logged in to a hundred nodes with four backends each. The primary took 100 to 230 logins a second for a minute, and stored a fifth of the load.
+A node repeated its two trial logins every 2.5 s for as long as any client logged in. Each trial evicted a backend, often the node's own, which came back with a census and new plans. That slowed the clients' logins, which kept it going.
+
+We got the same on one machine, by a client that logs in to each node every 1.5 s beside the load.
+
+| Change, from six nodes on | Measured, one run each |
+|---|---|
+| On a node of six backends or fewer, statements take no second backend from the trials' place for 15 s after one has evicted | Ten nodes: trials evicted 7 backends for statements, against 46 |
+| There a look-up waits a second for the node's own backend before it opens a second, and two before it evicts that | 18 nodes: no own backend was evicted, against 104 |
+| Every six nodes add twice `login-cache`, so that all together try a login about as often as three. The stamp is still read for each client | Twelve nodes made 48 trials in a run, where 18 had made 396 |
+
+A password that comes as text is still tried at each login. Separate machines have not seen these changes yet.

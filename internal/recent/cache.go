@@ -21,6 +21,9 @@ type Cache[K comparable, V any] struct {
 	Capacity int
 	Load     func(K) (V, error) // runs in its own goroutine, and must bound its time
 
+	// Stretch, if set, gives a factor for MaxAge.
+	Stretch func() int
+
 	// Stagger, if set and positive, lets a load begin that long after one that still runs, for a caller who cannot use that.
 	Stagger func() time.Duration
 
@@ -73,15 +76,18 @@ func (c *Cache[K, V]) find(key K, since time.Time) (value V, running *load[V], b
 	if e == nil {
 		e = c.add(key)
 	}
-	age := time.Since(e.loaded)
-	if e.loaded.Before(since) {
-		age = c.MaxAge
+	age, maxAge := time.Since(e.loaded), c.MaxAge
+	if c.Stretch != nil {
+		maxAge *= time.Duration(c.Stretch())
 	}
-	if age >= c.MaxAge/2 && e.running == nil {
+	if e.loaded.Before(since) {
+		age = maxAge
+	}
+	if age >= maxAge/2 && e.running == nil {
 		e.running = &load[V]{done: make(chan struct{})}
 		go c.run(key, e, e.running, retryGap-time.Since(e.failed))
 	}
-	if age < c.MaxAge {
+	if age < maxAge {
 		return e.value, nil, false
 	}
 	if began := e.running.began; c.Stagger != nil && !began.IsZero() && began.Before(since) {

@@ -45,6 +45,7 @@ type Database interface {
 	HasIdentRule(context.Context, backend.Login, backend.Replication) (bool, error)
 	Down() bool
 	LoginCache() time.Duration
+	LoginStretch() int
 	Trip() time.Duration
 	System() string
 	PausedOn() string

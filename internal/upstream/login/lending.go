@@ -31,10 +31,6 @@ const (
 	// Lending begins with so many dials within a time, and ends when it has not been used for a while.
 	dialsToLend, dialsWithin = 3, 5 * time.Second
 	lendsFor                 = 30 * time.Second
-
-	// Where the sets outnumber the backends, single statements are lent to at once. From so many nodes on transactions
-	// are too, since turns are then long, and those dials would come only after seconds of waiting.
-	manyNodes = 6
 )
 
 // Scarce reports whether the node has too few backends for all sets of parameters.
@@ -94,11 +90,12 @@ func (l *Lending) NoteDial(of ledger.Loan, evicts bool, now time.Time) {
 // tendLending follows a change of the clients, the budget or the time.
 func (a *Account) tendLending(now time.Time) {
 	l := &a.advice.Lending
-	backends, fleet := a.all.ledger.Limit(ledger.Session), a.all.ledger.Limits().Nodes >= manyNodes
+	backends, fleet := a.all.ledger.Limit(ledger.Session), a.all.ledger.Limits().Nodes >= ledger.ManyNodes
 	outnumbered := a.all.startups > backends
 	l.cramped.Store(outnumbered || fleet && backends < backendsForEachSet)
 	l.scarce.Store(len(a.byStartup) > 1 && a.all.startups*backendsForEachSet > backends && !a.group.Limited())
 	for _, of := range []ledger.Loan{ledger.LoneLoan, ledger.LongerLoan} {
+		// Among many nodes turns are long, so dialsToLend would come only after seconds of waiting.
 		d := l.of(of)
 		if d.used.Swap(false) || outnumbered && (of == ledger.LoneLoan || fleet) {
 			d.until = now.Add(lendsFor)

@@ -21,7 +21,7 @@ type Config struct {
 	OrphanWait       time.Duration `name:"orphan-wait" default:"1.5s" help:"Time after its start during which a node lets PAUSE wait for the server to end the statements of a killed predecessor. Lower it only for a node that has none."`
 	IdleTimeout      time.Duration `name:"backend-idle" default:"1m" reload:"" help:"Time after which a spare idle backend is closed."`
 	Affinity         bool          `name:"backend-affinity" default:"true" reload:"" help:"Give a client the backend that it had last, if that is idle. Turn it off to test an application with clients that change backends all the time."`
-	LoginCache       time.Duration `name:"login-cache" default:"5s" help:"How long a trial login is remembered, while nothing that the database tests is seen to change."`
+	LoginCache       time.Duration `name:"login-cache" default:"5s" help:"How long a trial login is remembered, while nothing that the database tests is seen to change. Every six nodes add twice as much."`
 }
 
 // DefaultConfig returns the default settings.

@@ -101,7 +101,7 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	p.stamps.Query, p.stamps.Reloads, p.stamps.Log = p.QueryOften, &p.reloads, log
 	upstream.AskAtLogin(logins.CountsSQL)
 	p.passing.Snapshots.With = p.withSnapshotter
-	p.profiles = logins.NewProfiles(config.LoginCache, &p.reloads, p.lookUpAs)
+	p.profiles = logins.NewProfiles(config.LoginCache, p.LoginStretch, &p.reloads, p.lookUpAs)
 	p.Configuration = logins.NewConfiguration(&p.reloads, func(exchange func(context.Context, *backend.Conn) error) error { return p.WithOwn(p.ctx, exchange) }, p.withOwnElsewhere)
 	p.dateStyles = logins.NewDateStyles(&p.reloads, p.readDateStyle)
 	p.configure(config)
@@ -220,3 +220,6 @@ func (p *Pool) System() string { return p.upstream.System() }
 
 // LoginCache returns how long an answer about a login may be reused.
 func (p *Pool) LoginCache() time.Duration { return p.loginCache }
+
+// LoginStretch returns a factor for that, so that many nodes together try a login no more often than a few.
+func (p *Pool) LoginStretch() int { return 1 + p.node.Nodes()/ledger.ManyNodes*2 }

@@ -58,7 +58,9 @@ func (l *Ledger) open(r *Request, m move) {
 	s := &Slot{group: g, kind: q.kind, startup: q.startup, queue: q, cold: true, stopgap: l.strainedByStall(l.now), dialled: l.now}
 	s.dial = dial{request: r, victim: victim, number: g.dials, first: len(g.slots) == 0}
 	if victim != nil {
-		l.noteEviction(g, victim)
+		if l.noteEviction(g, victim); r.Trial() && r.Class == Lookup {
+			l.tried = l.now
+		}
 		l.move(victim, absent)
 	}
 	l.move(s, Dialing)

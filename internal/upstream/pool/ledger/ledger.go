@@ -45,6 +45,7 @@ type Ledger struct {
 	rotating     time.Time // until then; see Rotates
 	flushed      time.Time // when a flush last gave its backend back
 	backlogTill  time.Time // see noteFlushed
+	tried        time.Time // when a trial last evicted a backend
 	starved      span      // for which statements have waited, and none has got a backend
 	freed        *Group    // whose backend has just come back; see relieveDialer
 

@@ -24,7 +24,7 @@ func (l *Ledger) pacesGrowth(r *Request, now time.Time) bool {
 	unpaced := r.Fresh || q.pins || !q.kind.ServesClients() || q.finishesPrepared()
 	k := q.kin(now)
 	switch {
-	case !unpaced && !q.waits() && l.sitsOutStall(q, now):
+	case l.awaitsOwn(r, k, now), !unpaced && !q.waits() && (l.sitsOutStall(q, now) || l.leavesPlaceToTrials(r, k, now)):
 		return true
 	case q.class != Flush && k.lasting && now.Sub(q.group.returned) >= warmAfter:
 		// None comes back, so they wait for a lock, their clients or long queries, and must hold up nobody else.

@@ -17,7 +17,7 @@ func (r *Request) mayConvert(s *Slot) bool {
 func (l *Ledger) mayLose(r *Request, s *Slot) bool {
 	switch {
 	case s.kind == backend.Own && !s.hasTwin():
-		return r.queue.class == Lookup && l.full.refusal == nil
+		return r.queue.class == Lookup && l.full.refusal == nil && !l.keepsOwn(r)
 	case r.Trial() && r.queue.class == Lookup && s.group == r.queue.group && s.group.clients.HasSecret() && s.wanted() && s.IsLast():
 		return false // the trial may be refused, or bring a secret for which its clients need a backend that vouches
 	case s.kind != backend.Own && s.group.clients.Count() == 0, l.full.refusal == nil:
