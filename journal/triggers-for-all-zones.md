@@ -14,7 +14,7 @@ We had thought that such a list needs the type of each constant. It needs only t
 
 | Source | Allowed |
 |---|---|
-| A string in a body | One with no digit, no bracket and none of the seven special words. No input function makes a time of that. The message of a `RAISE` is in no plan |
+| A string in a body | One with no digit, no bracket and none of the seven special words, even once an array or range has dropped its quotes and backslashes. A second reader found that last way. No input function makes a time of that. The message of a `RAISE` is in no plan |
 | A constant in a parsed definition, such as a default of a table that is written | NULL, or one of a listed type |
 | An immutable call, which is folded | A built-in one that returns a listed type or that of an argument, or one of six names that need a time |
 

@@ -3,6 +3,7 @@ package plain
 import (
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -18,6 +19,9 @@ import (
 var (
 	// styledString matches whatever could be read as a time or an interval, or as a JSON path that makes one.
 	styledString = regexp.MustCompile(`(?i)[\d(]|(^|[^a-z])(epoch|infinity|now|today|tomorrow|yesterday|allballs)([^a-z]|$)`)
+
+	// unquoted drops what arrays, ranges and rows do, even within a word.
+	unquoted = strings.NewReplacer(`"`, "", `\`, "")
 
 	// stylelessTypes are the further ones, beside most that are catalog.Timeless: oid, tsvector, tsquery, regconfig, regclass and void.
 	stylelessTypes = []uint32{pgtype.OIDOID, pgtype.TSVectorOID, 3615, 3734, 2205, voidOID}
@@ -40,7 +44,7 @@ func spellsNoTime(source string) bool {
 			}
 		}
 		name, _ := c.lexer.Ident(c.tok)
-		if text, known := stringAt(&c); c.tok.Kind == sqltext.String && (!known || styledString.MatchString(text)) || name == "jsonpath" || c.invalid {
+		if text, known := stringAt(&c); c.tok.Kind == sqltext.String && (!known || styledString.MatchString(text) || styledString.MatchString(unquoted.Replace(text))) || name == "jsonpath" || c.invalid {
 			return false
 		}
 	}

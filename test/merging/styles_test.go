@@ -120,6 +120,7 @@ func TestRowsOfAllStylesShareATriggerThatHoldsNone(t *testing.T) {
 	holds := []string{
 		"NEW.note := concat(NEW.at < '2020-01-02 03:00')",
 		"NEW.note := concat(timestamptz 'epoch' AT TIME ZONE 'IST')",
+		`NEW.note := concat(lower('[ep"och",]'::tstzrange) AT TIME ZONE 'IST')`,
 		"NEW.note := concat(to_timestamp(0) AT TIME ZONE 'IST')",
 		"NEW.note := concat(date_trunc('day', make_timestamp(2020, 1, 2, 3, 4, 5) AT TIME ZONE 'IST'))",
 		"DECLARE span interval := '-1 2:00'; BEGIN NEW.note := extract(day FROM span) || ' ' || extract(hour FROM span); END",
