@@ -59,6 +59,7 @@ On four busy cores, with no other work. Where variants took turns, that was ever
 | Omitted columns are padded; likewise | `--form sparse`. Rollbacks fell from 11% to none, since one shape learns its guards for all | 50, 52 | 23, 32 |
 
 The first version gained nothing on seed 110. Its `RETURNING *` has a column whose width is tested, and that test made it look like an expression. And `current_user` still cut flushes, by its cast from `name`.
+A second reader then found that padding stored a wrong value: it sent a default of `regtype` as text, which named another type after a rename. Only constants of listed types pad now.
 
 Then at full size, `800e7e40` and the build with these three in turn, on nine further seeds. That build has other changes too, of which cheaper pass-through shows most. One run of 2 s each, with clean audits; a star marks a busy host.
 
