@@ -38,6 +38,26 @@ To that come 28% reads at 15, and 55% merged rows at 50, which is what wide rows
 
 The last three failed for one reason. A quiet table brings about four rows to a flush however it is queued, and its first row pays for the executor's start and its indexes, on cold caches. The shape of the statement hardly matters.
 
+## At full size
+
+`800e7e40` and `b0f3b7db` took turns on a quiet machine with 32 cores, once for each of three new seeds. The second also has the cheaper leases and studies of that time. Every audit was clean.
+Rates are the mean of the 11th to 14th second, and the rest is of the 14th.
+
+| Seeds 51, 52, 53 | Before | After | Target |
+|---|---|---|---|
+| Thousand statements a second | 13.1; 24.2; 20.9 | 22.8; 37.3; 28.7 | |
+| Times 64 direct connections | 0.62; 0.91; 0.89 | 1.07; 1.36; 1.20 | 2: **missed** |
+| The primary's µs for each | 702; 309; 378 | 345; 211; 269 | Directly 319; 245; 293 |
+| The typical statement, ms | 261; 135; 152 | 76; 74; 62 | |
+| The slowest 1%, s | 1.7; 0.6; 0.7 | **2.5; 1.7; 2.6** | |
+| The first second with 80% of that rate | 5; 8; 6 | 5; 5; 3 | 2: **missed** |
+| The workers, times direct, for 3 s | 3.22; 2.86; 2.58 | 3.19; 3.22; 2.68 | 3.5: **missed** |
+
+**What stops it** is the primary's CPU, which is 96 to 98% busy at three to four times the limit. A quiet table's few rows and a cold lease each cost about what a direct statement does.
+
+**The tail got worse.** We take that to be the solo rows, but did not trace it on that machine. On a busy one they were parked for 520 to 780 ms while the others were for 35.
+A backlog makes their commits no larger, and a queue starts few flights while requests wait for a core. [A patch](solo-backlog-passes-through.patch) lets new rows pass through once others have waited 100 ms. It has not been timed.
+
 ## Warming up
 
 In its first 4 s the primary spent 30 s of CPU on statements that are later worth 11.
@@ -55,5 +75,5 @@ A budget of 24 for each node was worse, at 24,000 a second against 37,000: zones
 ## The workers
 
 Seed 5 cost the primary 898 µs a task, against 1,714 directly. Leases had 72% of that, nearly all for the task's last transaction, and flushes 28%.
-That transaction takes four round trips and a commit, and its own statements, commit and protocol were 51%, or 450 µs. With 200 for its merged writes, the limit is about 2.6 times by CPU.
-A multiple above that comes only from direct connections that wait for each other. No design here reaches an open transaction, which cannot merge.
+That transaction takes four round trips and a commit, and its own statements, commit and protocol were 51%, or 450 µs. With 200 for its merged writes, that seed's limit is about 2.6 times by CPU. Seeds with more appends for each task have a higher one.
+No design was built for the workers alone: an open transaction cannot merge, so only cheaper leases can help.

@@ -52,5 +52,6 @@ So they do once half of the flush backends are solo: with slow commits each row 
 
 Solo flights first kept to the node's bound on flushes. With a quarter of the rows solo, those then waited 520 ms and the others 35. The bound works by making commits larger, which theirs cannot be, so they no longer count.
 Rows that had waited a second also went back to their sessions, to be judged late. On an overloaded server that was nearly half of them, at twice the cost. The plan now judges that.
+They can still fall behind on a saturated server, and are [the likely cause of a worse tail](mixed-application.md#at-full-size).
 
 They count as passed, since they share no commit. As for any flush, a cancel does not stop a row that was sent, and a backend that is lost in silence leaves up to eight uncertain.
