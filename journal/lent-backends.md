@@ -87,3 +87,10 @@ It also showed that a client which got pinned on a lent backend could be refused
 
 A third reader compared twelve tenants on 12 or 16 backends with direct connections, on PostgreSQL 15 to 18: 33,000 random steps of settings, resets, savepoints, roles and pipelines, with 21,000 lent leases.
 No value differed. The `source` in `pg_settings` did, both ways between `client` and `session`. Sixteen roles whose rights, memberships and logins were revoked and granted again showed no difference in 9,400 statements and 550 logins.
+
+## Two costs that were found late
+
+- **A migration of functions costs some lent statements a 40001.** With a trigger's helper replaced every second, 24 of 41,000 plain inserts got it, on twelve backends with three zones. Nothing was stored.
+  A single statement could be sent again on its own kind of backend, if its replies were held. That was not built.
+- **A client that pauses behind its `BEGIN` gets a stand-in of its own kind,** since its first statement is not known yet. On twelve overloaded nodes with four backends, 215 requests in a short run asked so with no statement, and in another such run 80 backends for statements replaced others.
+  We take it that those were stand-ins, since no other request lacks one. Without the overload there was none. A lent stand-in that is given up if the first statement does not fit would end it.
