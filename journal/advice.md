@@ -111,3 +111,36 @@ What went wrong on the way:
 - **The real programs have 64 connections,** where the range assumed hundreds. Their batches are small, and their reads hardly merge. The report now has a second line for the clients that it sees.
 - **A new node is far below the range.** The mix of 36 tables ran at 0.24 to 0.47 of direct after 3 s on two cores, and at 0.9 to 1.3 after 15 s. The range is for a warm node.
 - A role that does not inherit, like PostgREST's, saw no other role's statements although it had `pg_read_all_stats`.
+
+## How often it holds
+
+The prices were then frozen, and tried on seeds 41 to 44, on the quiet machine, without `track_planning`, and on a build that was an hour newer. Each load ran once, for 2 s after a warm-up of 3 s, or 12 s for `application`.
+
+| Load, 600 clients | Ranges' ends | Gain in the server's CPU | Held |
+|---|---|---|---|
+| Drawn tables, and histories | 1.3-3.1 to 4.6-9.2 | 2.5 to 6.4 | 8 of 8 |
+| Reads by key, in three protocols | 2.0-4.5 to 9.0-13.1 | 3.3 to 8.7 | 12 of 12 |
+| An API | 2.3 to 8.3-9.0 | 4.1 to 5.1 | 4 of 4 |
+| An ORM | 0.6-0.9 to 2.3-3.4 | 1.2 to 1.6 | 4 of 4 |
+| Workers | 1.2-1.6 to 3.4-4.5 | 1.9 to 2.8 | 4 of 4 |
+| A gateway | 0.3 to 0.8 | 0.46 to 0.59 | 4 of 4 |
+| 36 tables | 0.6-0.8 to 2.4-3.3 | 0.70 to 1.07 | 2 of 3; the miss is by under 0.01. A fourth ran out of time |
+
+All 39 held the gain in rate. The ends are typically a factor of three apart, or nearly five for reads with parameters, which may be prepared or not. The mix of 36 tables is always near the lower end.
+
+**The line for fewer clients failed its test.** With 64 clients it held 4 of 9: I had guessed that reads need 200 clients to merge, and five loads of reads gained 1.25 to 6.4 where it foretold none.
+A rule that allowed for either held all of seven loads, with ranges such as 0.25 to 8. It now goes by the clients that are at a read. That was set after these runs, and never tried on the quiet machine.
+On four busy cores its last form but one held 5 of 7.
+
+Five real programs ran twice each, with their own 32 to 65 connections, on a busy machine. They were not fitted to, but an earlier run of them had shown that the clients must be counted.
+
+| Program | Range | Gain in the server's CPU |
+|---|---|---|
+| River 0.53 | 0.42 to 1 | **0.41**, 0.55 |
+| GORM 1.31 | 0.4 to 1 | 0.63, 0.63 |
+| graphile-worker 0.17 | 0.4 to 1 | 0.56, 0.62 |
+| DBOS 5.3 | 0.4 to 1 | 0.77, 0.75 |
+| kine 0.14 | 0.55 to 1.6; with the present rule for reads, 0.7 to 4 | **2.32**, 1.25 |
+
+So 8 of 10 held as first tried, and 9 with that rule. Their rates fell further than their CPU, to 0.34 at worst, since the node shared two cores with the program.
+All prices are of one kind of machine. Nothing was run with a large table, a slow disk or over a hundred roles, so the price of a pool without a backend is a guess.

@@ -539,3 +539,21 @@ Each row was read by a model that did not write the change.
 | `explain` of `SELECT lower('A')` must say that it merges as a read | Follows the product, and is as strict |
 | `hang-tenants-with-a-search-path-at-login-...` is fixed, and is among the timed cases | Its play is unchanged, but **CI no longer runs it.** `TestLentBackendsAnswerAsDirectOnes` counts the logins that caused it. Read, not run |
 | `TestFloodLeavesAQuietQueueItsLatency`, which is new, has a quiet queue of 200 rows/s in place of 500 | **Weaker,** in step with the product: a queue of 500 rows/s is no longer spared the flood's wait. Read, not run |
+
+## Changed with bookmarks
+
+A model that did not write these read each against the old one. It ran none of them.
+
+| Change | Verdict |
+|---|---|
+| The campaign's judge excuses 57P01 only for an answer from behind the last confirmed commit | Stricter. The old one excused any statement that had passed through since the fault began, and also in a silence, where no primary is lost. A merged writer is never excused, which a new test shows. As before, it does not demand that a reader of a lost commit is ended; only the cases do |
+| The judge of the Patroni test takes the same rule | **Weaker,** in step with the product: it had allowed no 57P01 outside a transaction. It dates the leader's end by the middle of the outage, so it excuses too much if the leader works past that, and all if no row had merged. Stricter in that it reports each failure |
+| The tests of quorums are gone, and `TestClientsStayOnlyOnEvidence` has other rows | They tested what was deleted. The rows that refuse a copy, a stranger and a skipped timeline are kept. Namesakes now have a case with real servers. **The cascade has lost its row,** since the successor's own log now decides. A clean restart is still demanded in `test/access` |
+| `hold_checks` matches another row | The same point of the check, and it fails if nothing matches |
+| `TestPauseLetsARidingReadEnd` waits for the pause to begin | Stricter |
+| `TestNothingLearntOutlivesACrash` goes on with a second client | Stricter about the first, which must be ended. The node's own memory is tested as before, but no longer a client's that has met the lost definitions, since none can stay |
+| `TestSessionOutlivesACutBehindAPlainStatement` finds its statement in any message | As strict: the same cuts behind the first ReadyForQuery, at least 20 of them, and no failure allowed |
+| `TestDoubtNeverBecomesAPromise` has its rows in the new model's terms; `TestReportedStatementsHoldNoValues` is a row of `TestRedactShowsNoValue` | The same demands. **Only their author has read these** |
+
+New triggers against the bookmarks found three faults, which are fixed. One connection drew the same `nextval` twice across a failover, and again across a lone server's crash, and a client outlived its `PREPARE TRANSACTION`.
+These did not break them: seven pipelines that show a lost row behind a local answer, draws through a function, a view, a default, `EXECUTE` and vouched code, and a lost default whose transaction ID the successor gave to another.

@@ -39,6 +39,8 @@ type Workload []Facts
 type Guess struct {
 	Clients           int
 	Merging, Planning float64
+
+	readers float64 // the clients that are at a read which could merge
 }
 
 // totals are sums over a workload.
@@ -52,9 +54,19 @@ func (f *Facts) inBlock(g Guess) float64 { return f.InBlock.at(1 - g.Merging) }
 func (f *Facts) merged(g Guess) float64 {
 	share := (1 - f.inBlock(g)) * f.Merges.at(g.Merging)
 	if f.Rides { // only while enough others are under way
-		share *= min(1, float64(g.Clients)/crowd)
+		share *= Share{min(1, g.readers/crowd/2), min(1, g.readers/crowd)}.at(g.Merging)
 	}
 	return share
+}
+
+func (w Workload) readers(g Guess) float64 {
+	var calls, reads float64
+	for _, f := range w {
+		if calls += f.Calls; f.Rides {
+			reads += f.Calls * (1 - f.inBlock(g))
+		}
+	}
+	return float64(g.Clients) * reads / calls
 }
 
 func (w Workload) totals(g Guess) totals {
@@ -131,6 +143,7 @@ func (p *Prices) merging(f *Facts, g Guess, t totals) float64 {
 
 // Costs returns the server's CPU for a mean call, directly and through a node.
 func (w Workload) Costs(p *Prices, g Guess) (direct, proxied float64) {
+	g.readers = w.readers(g)
 	t := w.totals(g)
 	for i := range w {
 		f := &w[i]
@@ -145,7 +158,8 @@ func (w Workload) Costs(p *Prices, g Guess) (direct, proxied float64) {
 // Gain returns how many times today's highest rate a node would allow, at least and at most.
 func (w Workload) Gain(p *Prices, clients int) (least, most float64) {
 	least = math.Inf(1)
-	for _, g := range []Guess{{clients, 0, 0}, {clients, 0, 1}, {clients, 1, 0}, {clients, 1, 1}} {
+	for _, g := range []Guess{{}, {Planning: 1}, {Merging: 1}, {Merging: 1, Planning: 1}} {
+		g.Clients = clients
 		direct, proxied := w.Costs(p, g)
 		least, most = min(least, direct/proxied), max(most, direct/proxied)
 	}

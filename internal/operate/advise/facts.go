@@ -76,7 +76,7 @@ func (r *Report) Workload() Workload {
 
 // price gives each statement its part of the server's present work.
 func (r *Report) price() {
-	w, g := r.Workload(), Guess{manyClients, 0.5, 0.5}
+	w, g := r.Workload(), Guess{Clients: manyClients, Merging: 0.5, Planning: 0.5}
 	t := w.totals(g)
 	for i, st := range r.statements {
 		st.cost = st.Calls * Measured.direct(&w[i], g, t)

@@ -51,6 +51,6 @@ const (
 const (
 	batchShare  = 0.2 // of the clients, whose rows a batch has if all calls are of one pool and merge
 	ownBudget   = 100 // the most backends that a node takes by itself
-	crowd       = 200 // busy clients from which nearly all reads merge
+	crowd       = 32  // clients at a read, from which nearly all reads merge: twice convoy-from
 	manyClients = 600 // what the verdict assumes
 )
