@@ -41,6 +41,10 @@ func (a *Account) RecheckDue(now time.Time) bool {
 // Rechecked returns when the latest recheck began.
 func (a *Account) Rechecked() time.Time { return a.rechecked }
 
+// ChangingSQL finds a transaction that has changed some role, and has yet to end.
+const ChangingSQL = `SELECT 1 FROM pg_catalog.pg_lock_status() WHERE mode = 'RowExclusiveLock'
+AND relation = 'pg_catalog.pg_authid'::pg_catalog.regclass LIMIT 1`
+
 // Recheck is what one has found.
 type Recheck struct {
 	Asked    time.Time

@@ -139,7 +139,7 @@ func (p *Pool) retryOptions(login backend.Login) error {
 	lease, err := p.Acquire(p.ctx, Request{Class: Lookup, Login: login, New: true})
 	if err == nil {
 		lease.Release()
-	} else if refusal, ok := errors.AsType[*backend.Refusal](err); !ok || refusesOptions(refusal) {
+	} else if refusal, ok := errors.AsType[*backend.Refusal](err); !ok || ledger.RefusesOptions(refusal) {
 		return err
 	}
 	return nil // any other refusal is for the trial login to find

@@ -204,10 +204,6 @@ func (p *Pool) noteUnreadEnd(s *ledger.Slot, conn *backend.Conn) {
 // recheckWait bounds each step of a recheck. Without an answer the clients stay in doubt, and the sweep asks again.
 const recheckWait = 2 * time.Second
 
-// changingSQL finds a transaction that has changed some role, and has yet to end.
-const changingSQL = `SELECT 1 FROM pg_catalog.pg_lock_status() WHERE mode = 'RowExclusiveLock'
-AND relation = 'pg_catalog.pg_authid'::pg_catalog.regclass LIMIT 1`
-
 func (p *Pool) recheckDue(a *logins.Account) bool {
 	return !p.gate.Paused() && a.RecheckDue(time.Now())
 }
@@ -225,7 +221,7 @@ func (p *Pool) recheck(a *logins.Account) {
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, recheckWait)
 	defer cancel()
-	changes, _ := p.QueryOften(ctx, changingSQL) // the proxy's own login may be the one that fails
+	changes, _ := p.QueryOften(ctx, logins.ChangingSQL) // the proxy's own login may be the one that fails
 	found.Changing = len(changes) > 0
 	found.Stamp, _ = p.stamps.Read(ctx, login.Database, login.User)
 	found.Admitted, found.Known = p.stillAdmits(ctx, a, login.Secret, found.Stamp)

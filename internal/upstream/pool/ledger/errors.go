@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -60,4 +61,9 @@ func (l *Ledger) timedOut(q *queue) error {
 		e.Hint = "Shorten transactions, or raise --max-backends."
 	}
 	return e
+}
+
+// RefusesOptions reports whether a refusal is of a login's parameters, which the server reads after it has admitted the role.
+func RefusesOptions(r *backend.Refusal) bool {
+	return r.Late && !slices.Contains([]string{"InitPostgres", RoutineOfRole, RoutineOfDatabase}, r.Routine())
 }
