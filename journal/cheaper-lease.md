@@ -57,7 +57,7 @@ So the price is **about a microsecond for each call in the text,** whether it is
 | **A check with one count of scans,** not seven, and a form for one sequence | 37 to 15 µs for a nearly equal text without a sequence | Chosen |
 | The two together, at full size | A call's cost beyond a direct one: 211, 207, 221 µs to 164, 135, 164 | |
 | **Undo a block's first statement with its block,** and take a copy as new once plans have been dropped | River: 908 to 2,499 jobs a second, and 2,083 to 766 µs each; one run, with the guard above | Chosen |
-| **The same behind a gateway's local settings, behind JDBC's pipelined `BEGIN`, and for a simple Query that calls a function** | No drop of plans, by the tests' counts. Not timed | Chosen |
+| **The same behind local settings, behind JDBC's pipelined `BEGIN`, and for a simple Query that calls a function** | No drop of plans, by the tests' counts. Not timed | Chosen |
 | **Change only the settings that differ,** for a whitelist | Three statements fewer at a change of zone or tenant. Not timed | Chosen |
 | One statement for the guard and the check, ahead of the commit ([patch](guard-with-check.patch)) | Over direct: 0.60, 0.59, 0.66 against 0.61, 0.64, 0.62. The server's cost over a direct call's: 1.67, 1.73, 1.46 against 1.76, 1.62, 1.74 | Lost |
 | `BEGIN`, `COMMIT` and the check behind a lone statement, under one Sync | 5 µs against 6, on direct connections | Not built into the node |
@@ -78,7 +78,7 @@ But where the block holds nothing else, `ROLLBACK` and the same `BEGIN` undo it 
 | `now()` moves | Only within 100 ms of the lease's start |
 | A failure undoes the modes of a `BEGIN`, so `AND CHAIN` would not do | The text is sent again, in its portal, with any deferred savepoints |
 | A setting that was bound and never run, or computed | Only `SET LOCAL`, and `set_config` of constants and parameters, in a request that is seen to run it |
-| A local role has been revoked meanwhile, so the block cannot be opened | The backend counts as lost, with nothing stored. So settings are repeated only for a write that runs code |
+| A local role has been revoked meanwhile, so the block cannot be opened | We first accepted that. Tried by hand, it ended the session with 42501, where a direct one goes on. So no role is taken again, and other settings only for a write that runs code |
 | A drop of plans takes the snapshot ahead of a `LOCK` | A lone `LOCK` drops none |
 
 Four of the new plays at first passed without meeting a guard, since their first statement had dropped the plans. Counting the undone statements by hand showed that, and with it that JDBC's transactions had never shared a plan.
@@ -90,7 +90,7 @@ Six clients drew such blocks at random for 20 s beside constant DDL, on 15 and 1
 - **Short transactions, TPC-B and the gateway** need a node that costs no more than PgBouncer outside its sends. An event loop in place of goroutines could save about the 5% that the two-thread run did.
 - **In the main job** a transaction still costs the primary about 500 µs: with 5% of them a row took 59, 58 and 51 µs against 34, 28 and 27, and the rate was 0.56, 0.47 and 0.55, on four cores. Before, it took 57, 52 and 56.
   In a profile the client's own insert, commit and messages were 340 µs, the check 80, and marks and look-ups 35. So even a free check would miss 330.
-- **A write that runs code behind other work in its block** still drops the plans, and so does a block that begins with `SET LOCAL`. Only a savepoint could undo the first, and the second may be followed by `SET TRANSACTION`.
+- **A write that runs code behind other work in its block** still drops the plans, also behind a gateway's local role. So does a block that begins with `SET LOCAL`. Only a savepoint could undo the first, and the second may be followed by `SET TRANSACTION`.
 - **Compiled types** cost River and graphile-worker a round trip ahead of most leases. It cannot ride with the statement, since its failure needs another backend.
 - **The guard is still a fifth of a gateway's server time.** A client that has run a prepared statement before could skip it, since its own session would keep a plan too. That is exact only if no plan has ended since,
   which a literal `'now'` in the check would show, and if the backend has looked since that client's last run. It does not hold for functions with branches. [Three such rules](steady-plans.md) have been wrong, and the node is the limit there, so it was not built.

@@ -10,11 +10,12 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
+	"github.com/pgcarpool/pgcarpool/internal/session/residue"
 	"github.com/pgcarpool/pgcarpool/internal/session/share"
 )
 
 // A block's first statement can be undone by rolling the block back and opening it again. That needs no savepoint, which would show
-// in the rows that the statement writes. Ahead of it there may be local settings, as a gateway makes. See journal/cheaper-lease.md.
+// in the rows that the statement writes. Ahead of it there may be local settings, such as a tenant's ID. See journal/cheaper-lease.md.
 
 // opening is what has opened the client's block. Link.replay has its messages, but for a BEGIN that the node has answered.
 type opening struct {
@@ -77,7 +78,7 @@ func onlySetsLocally(st *prepared.Statement, verdict func() *plain.Verdict) bool
 		return false
 	}
 	v := verdict()
-	return v.Level == plain.Plain && len(v.Settings) == 0 && !v.Kinds.Has(plain.RunsCode)
+	return v.Level == plain.Plain && len(v.Settings) == 0 && !v.Kinds.Has(plain.RunsCode) && !residue.SwitchesRole(&v.State) // a role may be revoked meanwhile
 }
 
 // Reopening says how the client's block can be opened again, if that is all that it holds.
