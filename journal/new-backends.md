@@ -70,4 +70,4 @@ We got the same on one machine, by a client that logs in to each node every 1.5 
 | There a look-up waits a second for the node's own backend before it opens a second, and two before it evicts that | 18 nodes: no own backend was evicted, against 104 |
 | Every six nodes add twice `login-cache`, so that all together try a login about as often as three. The stamp is still read for each client | Twelve nodes made 48 trials in a run, where 18 had made 396 |
 
-A password that comes as text is still tried at each login. Separate machines have not seen these changes yet.
+A password that comes as text is still tried at each login. What no stamp shows is noticed later, after 165 s among a hundred nodes: a rule in `pg_hba.conf` by a host name whose address changes is the one case that a second reader found. Separate machines have not seen these changes yet.

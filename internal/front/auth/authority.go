@@ -99,7 +99,7 @@ func newLiveAuthority(db Database, query string, reg prometheus.Registerer, log 
 	l.logins.MaxAge, l.logins.Capacity, l.logins.Load = age, maxCached, l.loadLogin
 	l.mayRead.MaxAge, l.mayRead.Capacity, l.mayRead.Load = age, 1, l.loadMayRead
 	l.stored.MaxAge, l.stored.Capacity, l.stored.Load = age, maxCached, l.loadStored
-	l.logins.Stretch, l.mayRead.Stretch, l.stored.Stretch = db.LoginStretch, db.LoginStretch, db.LoginStretch
+	l.logins.Stretch, l.stored.Stretch = db.LoginStretch, db.LoginStretch
 	return l
 }
 
