@@ -103,6 +103,7 @@ so a statement near the end of that queue was still waiting when the next pause 
 With that, the same two seeds had 20 and 64 refusals with 53000, where they had 109 and 274. The machine's load differed. So restarts every few seconds on saturated cores can still starve a statement.
 
 One of those runs ended 80 clients with 57P01. A second shutdown came 31 ms after a node had taken the restarted server. Most likely no check had sealed that run yet, so nothing showed that its end was clean.
+That then failed a test in CI, once plans outlived a restart and clients were answered sooner. A node now seals a restarted server before it uses it. Two tests of restarts in a row failed 4 of 40 runs before, and none after.
 
 ## An independent campaign with default settings
 

@@ -181,6 +181,17 @@ func TestRestartIsInvisibleToIdleClients(t *testing.T) {
 	})
 }
 
+// Each run is shut down as soon as it has answered, so mostly ahead of its first health check.
+func TestRestartsInARowAreInvisibleToAnIdleClient(t *testing.T) {
+	s := oneSite(t)
+	proxy := harness.StartProxy(t, s.URL)
+	c := s.app.Via(proxy.Addr).Dial(t)
+	for restarts := range 5 {
+		expect(t, fmt.Sprint("an insert after ", restarts, " restarts"), value(c, insert), "app")
+		harness.Must(t, s.Restart(t.Context()))
+	}
+}
+
 func TestOutageIsReportedAndWaitsAreBounded(t *testing.T) {
 	s := oneSite(t)
 	proxy := harness.StartProxy(t, s.URL, "--backend-wait", "2s", "--park-timeout", "2s")

@@ -211,7 +211,9 @@ func (r *roll) enter(ctx context.Context, was Memory, choice Choice, chosen answ
 		u.keep(next)
 		return nil
 	}
-	seen = u.weigh(ctx, seen, &chosen)
+	if seen = u.weigh(ctx, seen, &chosen); was.Started != "" && !u.Config().Standby {
+		r.sealAhead(ctx, chosen)
+	}
 	u.mu.Lock()
 	if !u.mayUse(chosen.Run) {
 		u.mu.Unlock()

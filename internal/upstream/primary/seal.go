@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -81,7 +82,23 @@ func parseScans(row []string) (s scanSeal, ok bool) {
 	return s, true
 }
 
-// sealRun is the health check's part. A lost backend fails the next check, and a run without a seal only costs its clients their sessions.
+// sealAhead seals a new run before any client is answered from it, since it may be shut down again ahead of the next check.
+func (r *roll) sealAhead(ctx context.Context, chosen answer) {
+	u, c := r.u, chosen.conn
+	ctx, cancel := context.WithTimeout(ctx, u.Config().ConnectTimeout)
+	defer cancel()
+	if r.by.kind != backend.Own { // a client's backend must stay as it is
+		var err error
+		if c, err = u.DialAt(ctx, chosen.Address, u.Own(), backend.Own, settings.Set{}, func(*backend.Conn) error { return nil }); err != nil {
+			_ = abandoned(err)
+			return
+		}
+		defer c.Quit()
+	}
+	u.sealRun(ctx, c)
+}
+
+// sealRun is the node's part. A lost backend fails the next check, and a run without a seal only costs its clients their sessions.
 func (u *Upstream) sealRun(ctx context.Context, c *backend.Conn) {
 	lacksSeal := func() (scanSeal, bool) {
 		rows, _ := c.QueryIfAllowed(ctx, scansSQL)
