@@ -10,4 +10,9 @@ Case: `leak-foreign-keys-test-runs-the-other-tables-index`. Found by a model tha
 
 **Fix.** A table's definition has the indexes at the other end of its keys, if they call a function of the database's own. A write is proved with them.
 
-**What stays.** The indexes of that table's partitions and its statistics are not read. A merged row runs the same test, and its client does not get the setting.
+The same leak then showed by that table's statistics, and by its partitions' indexes and checks. Those are now read too, with the partition keys.
+
+**Merged rows** run the same test. Their client did not get the setting, and other clients did. Now a table does not merge if an index of a parent calls a function of the database's own that takes no column.
+To vet the parent's indexes like the table's own would also have stopped the children of a parent with an ordinary SQL function in an index.
+
+**What stays.** A merged table's version covers neither its parents' statistics nor their partitions, so those are not read for it. The case shows the first. By the code, a call is also missed inside a SQL function that takes a column and is inlined.

@@ -96,6 +96,8 @@ type Table struct {
 	MostIndexes int   // that the table or a partition has; such a hint too
 	Triggers    []Trigger
 	ForeignKeys []ForeignKey // those that are enforced and have no PERIOD
+
+	ParentIndexes []Expression // those of its foreign keys' parents that may call a function that is not built in, each with its name as Place
 }
 
 // Fingerprint differs between two readings of a table if any fact does.
@@ -186,11 +188,21 @@ func readTable(query Query, name string) (*Table, error) {
 	t := new(read.Table)
 	t.reading, t.Obstacles = read, slices.Clone(t.Obstacles)
 	vetMajor(read.Major, t)
+	t.vetParents()
 	if read.Timescale {
 		t.Substance = t.Fingerprint // there are further facts
 		return t, vetHypertable(query, t)
 	}
 	return t, nil
+}
+
+// vetParents finds code that a foreign key's test would run. That is a query on the parent, whose planner folds the calls in the indexes there.
+func (t *Table) vetParents() {
+	for _, e := range t.ParentIndexes {
+		if slices.ContainsFunc(e.Folded, func(oid uint32) bool { return oid >= FirstUserOID }) {
+			t.Obstacles = append(t.Obstacles, "index "+e.Place+" of a foreign key's parent calls a function with constant arguments")
+		}
+	}
 }
 
 func decode(text []byte, into any) error {

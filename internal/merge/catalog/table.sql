@@ -221,6 +221,11 @@ SELECT pg_catalog.json_build_object(
   'expressions', ARRAY(
     SELECT pg_catalog.json_build_object('place', place, 'column', attnum, 'text', text, 'tree', tree)
     FROM expressions ORDER BY place, attnum, tree),
+  'parentIndexes', ARRAY(
+    SELECT pg_catalog.json_build_object('place', (SELECT relname FROM pg_catalog.pg_class WHERE oid = indexrelid), 'tree', pg_catalog.concat(indexprs::text, indpred::text))
+    FROM pg_catalog.pg_index
+    WHERE indrelid = ANY (ARRAY(SELECT confrelid FROM own_constraints WHERE contype = 'f' AND confrelid <> conrelid))
+      AND pg_catalog.concat(indexprs::text, indpred::text) COLLATE pg_catalog."C" ~ 'funcid [0-9]{5}' ORDER BY indexrelid),
   'checks', ARRAY(SELECT pg_catalog.pg_get_expr(conbin, {{printed}}) FROM own_constraints WHERE contype = 'c' AND (SELECT printed FROM named) ORDER BY oid),
   'keys', ARRAY(
     SELECT pg_catalog.json_build_object('constraint', name, 'plain', exact AND whole, 'exact', exact, 'columns', columns,
