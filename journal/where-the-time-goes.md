@@ -87,3 +87,8 @@ The answer, on build `2b3b9c94`, one run each, with clean audits. This primary's
 - **A hundred collapsed before the first row.** Two more runs with the server's log and `pg_stat_statements` showed why. The clients' logins made the nodes log in at the primary 100 to 230 times a second, with one time zone too.
   That slowed the clients' logins to 50 to 85 s, which kept it going. New backends then planned the look-up of definitions 1,386 times in 19 s. The idle standby spent two cores on the nodes' visits.
   The runs that had held a hundred nodes before let the clients come over 22 s, and so never met this.
+
+## The third question
+
+Written first. [Trial logins no longer evict](new-backends.md#logins-that-go-on-beside-the-load), and are rarer among many nodes. Flushes grow in a backlog, and plans outlive a failover. One machine has no CPU for a hundred nodes and this load.
+Do a hundred now come through the logins, and what do a killed node and a failover cost? The cluster is the same.
