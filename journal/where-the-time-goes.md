@@ -92,3 +92,33 @@ The answer, on build `2b3b9c94`, one run each, with clean audits. This primary's
 
 Written first. [Trial logins no longer evict](new-backends.md#logins-that-go-on-beside-the-load), and are rarer among many nodes. Flushes grow in a backlog, and plans outlive a failover. One machine has no CPU for a hundred nodes and this load.
 Do a hundred now come through the logins, and what do a killed node and a failover cost? The cluster is the same.
+
+The answer, on build `568233b4`, one run each. No row was lost, doubled or misnumbered. The primary's host took 3% of its cores in the first run, and 11% in the second.
+
+| | 100 nodes | 16 nodes, one killed at 28 s | 3 nodes, a failover at 10 of 25 s |
+|---|---|---|---|
+| Rows/s | 61,300 | 69,800 | 69,300 |
+| p50 and p99, ms | 5,300, 27,000 | 91, 3,000 | 19, 1,500 |
+| The same in the median second | 4,600, 22,000 | 95, 456 | 19, 38 |
+| Logins: half, 90% and the last machine, s | 6.5, 9.0, 9.0 | 7.2, 11.2, 11.2 | 8.3, 10.5, 10.5 |
+| Parked; a flush, ms | 529; 71 | 75; 61 | 53; 11 |
+| The primary: computing; sending; idle | 66%; 17%; 13% | 57%; 14%; 20% | |
+| Its CPU for a row, µs | 87 | 65 | |
+| Errors | None | None for the other nodes' clients | 1,324 uncertain and 14 refused |
+
+- **The storm of logins is gone.** The nodes whose metrics we read opened no backend in the 70 s, and the standby's visitors took 0.24 cores, against 2.
+- **A hundred nodes still do not hold the load.** Their flushes stay at 82 rows, though rows wait half a second for them, and about 16 backends wait for pages.
+- **Sixteen began behind,** and caught up only after 32 s, so the kill at 28 s cannot be told apart. From then on their median was 50 to 100 ms in most seconds, which is worse than in the first table. The host took ten times as much.
+- **A failover is over in 3 s.** The promotion returned 1.4 s after the crash, the backlog went at 113,000 to 119,000 rows/s, and the p99 was normal in the fifth second from the crash. The first table had 10 s, after an outage of 2.2.
+- **That run failed the audit of times:** 1,186,514 rows had a time from before they were sent. The audit takes the difference of clocks only at the end, and so from the successor.
+  More rows were early than the successor stored, and the old primary's were right in the other two runs. So we take it for the audit's fault, but no run has confirmed that.
+
+## What stands in the way
+
+The aim is twice the limit, or 17 ms for the typical request.
+
+| | Measured | In the way |
+|---|---|---|
+| 3 nodes, once the failover had left no standby | 9 to 12 ms | Within the aim |
+| 3 nodes with the standby | 19 to 36 ms | A flush waits about 11 ms for the standby, where a lone commit waits 2, and 7 ms for its own next message. Both cross the primary's tunnel, on cores that are two thirds busy. We did not separate the two causes |
+| 16 and 100 nodes | 91 ms; behind | Each node flushes by itself, so flushes have 80 to 160 rows, and a row costs the primary 65 to 87 µs against 12. That leaves it too little for a backlog. Larger flushes in a backlog are the next step, and then rows that pass between nodes |
