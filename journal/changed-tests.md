@@ -557,3 +557,13 @@ A model that did not write these read each against the old one. It ran none of t
 
 New triggers against the bookmarks found three faults, which are fixed. One connection drew the same `nextval` twice across a failover, and again across a lone server's crash, and a client outlived its `PREPARE TRANSACTION`.
 These did not break them: seven pipelines that show a lost row behind a local answer, draws through a function, a view, a default, `EXECUTE` and vouched code, and a lost default whose transaction ID the successor gave to another.
+
+## Changed with the refusal of held code that runs unseen SQL
+
+A model that did not write these read each against the old one, and ran the two cases on PostgreSQL 18.
+
+| Change | Verdict |
+|---|---|
+| `loss-unread-guard-that-was-held-lets-an-older-write-win` is fixed, with `--max-hold 1s` | Stricter: a refused call must have no effect, and only 40001 may refuse. The direct run that went had judged nothing. As before, a node that refused all held calls would pass |
+| `loss-unread-code-that-was-held-meets-under-a-rounded-time` has its function in another language | The same demands. **Weaker,** in step with the product: a held `EXECUTE` of a table's text is now refused even where no key has a time, which this case had forbidden |
+| `late.sql` calls its language `plv8` in place of `other` | As strict for a known language. An unknown one is now always late, and has a line that says so |

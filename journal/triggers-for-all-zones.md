@@ -22,3 +22,8 @@ With no such constant, all that reads the zone runs under the statement's own. `
 The price: a body with `interval '1 day'`, or any other string with a digit, keeps to its zone as before.
 
 [The mixed application](mixed-application.md) has the gain.
+
+## What a test of 31 bodies found
+
+Clients in three zones ran each through a node and directly. No plan leaked. A domain's check did, with or without a trigger: a backend folds it once, and dropping plans does not drop that.
+So `age()` or `AT TIME ZONE` on constants gave all writers the first one's verdict. Such writes now pass through. Indexes, partition keys and JSON paths with such constants were not tried.
