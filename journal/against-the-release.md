@@ -34,3 +34,27 @@ The host withheld up to a tenth of the CPU, and most in the newer build's last t
 
 We had expected the second to be the clean one. But both proxies were slower in it, and their CPU for a request doubled as it went, so we take the host to have been busy. PgBouncer suffers more from that.
 The manual has the first, lower figures.
+
+## With bookmarks, solo rows and one statement for a table
+
+`66b5a6c3` and `568233b4` took turns likewise, for 3 to 4 s a load. The host withheld much CPU in the newer build's third run. Every audit was clean. The lines of pgbench are from another three turns, of `a2583eb0`.
+
+| Load | `66b5a6c3` | Newer |
+|---|---|---|
+| The reference row, thousand rows/s | 180, 193, 186 | 168, 203, 141 |
+| Times direct; share of bulk | 6.7, 6.6, 6.2; 0.49, 0.51, 0.43 | 6.8, 7.4, 7.1; 0.48, 0.53, 0.47 |
+| The server's µs a row | 38, 33, 35 | 36, 32, 38 |
+| p99 at 70,000 rows/s, ms | 18.5, 15.5, 19.9 | 9.3, 8.2, 29.6 |
+| History seed 732, thousand rows/s | 89, 144, 129 | 141, 170, 111 |
+| Times direct | 3.9, 5.6, 5.7 | 6.3, 6.4, 5.8 |
+| Application seed 731, thousand statements/s | 6.0, 7.3, 6.2 | 30, 35, 20 |
+| Times direct | 0.22, 0.25, 0.23 | 1.05, 1.06, 0.72 |
+| The same, once [a backlog of solo rows passes through](mixed-application.md) | | 1.23, 1.22, 1.28 |
+| pgbench, thousand a second: prepared select | 23, 31, 29 | 139, 151, 147 |
+| Simple select | 37, 40, 43 | 154, 147, 164 |
+| An insert in a transaction | 12.7, 15.4, 16.3 | 11.2, 13.1, 13.2 |
+| TPC-B | 4.8, 4.8, 5.1 | 4.3, 4.1, 4.1 |
+| A call | 10.6, 8.5, 11.6 | 16.7, 15.4, 14.2 |
+
+- **The reference row has lost most of its lead.** It had been a sixth ahead of the release, and is now 5% ahead in the one quiet pair. We did not find out whether that is the host or a change.
+- **Explicit transactions are 10 to 20% slower than in the release,** in all three turns. Direct connections were up to 17% slower in those turns too, so over direct it is 4 to 16%. They had been level. The cause is not traced; each check now also reads a bookmark.

@@ -56,7 +56,8 @@ Rates are the mean of the 11th to 14th second, and the rest is of the 14th.
 **What stops it** is the primary's CPU, which is 96 to 98% busy at three to four times the limit. A quiet table's few rows and a cold lease each cost about what a direct statement does.
 
 **The tail got worse.** We take that to be the solo rows, but did not trace it on that machine. On a busy one they were parked for 520 to 780 ms while the others were for 35.
-A backlog makes their commits no larger, and a queue starts few flights while requests wait for a core. [A patch](solo-backlog-passes-through.patch) lets new rows pass through once others have waited 100 ms. It has not been timed.
+A backlog makes their commits no larger, and a queue starts few flights while requests wait for a core. So new rows now pass through once others have waited 100 ms.
+By itself, on seed 731, that took the multiple from 1.05, 1.06 and 0.72 to 1.23, 1.22 and 1.28, and the p99 from 1.2-2.7 s to 1.0. The median rose from 47 to 63 ms. The changed build always ran second. No test covers the rule.
 
 ## Warming up
 

@@ -24,6 +24,8 @@ const (
 	soloRowsAFlight = 2
 	// So many share a round trip. Each waits for the commits of all.
 	maxFollowers = 8
+	// A backlog makes no commit larger, and so does not drain itself. Once rows have waited for so many slow flushes, new ones pass through for as long.
+	soloPatience = 4
 )
 
 // soloist is what a refused template has for that.
@@ -63,7 +65,8 @@ func (c *Client) orSolo(t *template, refused *verdict) *verdict {
 	if (!v.usable() || v.expired(e, now)) && e.studies.affordable(now) {
 		e.startStudy(twin, now)
 	}
-	if !v.usable() || v.shape == nil || v.shape.table.isBlocked(now) || c.request.retyped(v.description) || e.soloFlights.count() >= e.mostSoloFlights() {
+	if !v.usable() || v.shape == nil || v.shape.table.isBlocked(now) || now < v.shape.table.soloFullTill.load() ||
+		c.request.retyped(v.description) || e.soloFlights.count() >= e.mostSoloFlights() {
 		return refused
 	}
 	c.soloFor = refused.refusal
@@ -94,6 +97,9 @@ func (c *Client) countOutcome() {
 // soloGroups returns a group for each row. Those of one shape follow each other.
 func (f *flight) soloGroups() (groups []batch.Group[*row]) {
 	rows := slices.Clone(f.rows)
+	if limit := soloPatience * f.engine.config.Limits.SlowFlush; len(rows) > 0 && f.began-f.entries[0].Arrived > limit {
+		rows[0].shape.table.soloFullTill.store(f.began + limit)
+	}
 	slices.SortStableFunc(rows, func(a, b *row) int { return cmp.Compare(a.shape.ID(), b.shape.ID()) })
 	f.usual /= time.Duration(max(1, len(rows))) // another flight holds a lock for one row's time
 	for i := range slices.Backward(rows) {

@@ -12,12 +12,13 @@ import (
 type table struct {
 	*flush.Table
 	traffic
-	lent        bool        // its facts were read for another role
-	weight      int         // see weight.go; a lent one has none
-	padding     *padding    // nor has it this
-	stale       atomic.Bool // there is a newer version; this is final
-	staleAt     instant
-	nearEndTill instant
+	lent         bool        // its facts were read for another role
+	weight       int         // see weight.go; a lent one has none
+	padding      *padding    // nor has it this
+	stale        atomic.Bool // there is a newer version; this is final
+	staleAt      instant
+	nearEndTill  instant
+	soloFullTill instant // see soloPatience
 
 	gathering instant // for how long the rows of its last flush did
 
