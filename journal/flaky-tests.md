@@ -59,3 +59,8 @@ In 24 runs the node's rows missed 3 to 58, where that sum gave 25 to 71 for dire
 | A node reserves each flush's microseconds | Not built. It makes one node better than direct clients, does nothing between nodes, and flushes would wait for the clock |
 | Pace the clients | Fewer flushes would overlap, which is less strict |
 | The limit is the larger of one in 500 and 1.5 times that sum | **Chosen.** It is as before up to about 27,000 rows/s. Each row's time must now also lie between its send and its reply |
+
+## Not explained: a refused call whose session stayed
+
+`TestSessionOutlivesARefusalUnlessItReliesOnIt` failed once in CI, on PostgreSQL 17 with `backend-affinity`. A cancelled `SELECT stateless(1)` is to end its session, since the node has not looked that function up, but the session stayed.
+If the node had looked it up by then, that is right, and the test is wrong. We did not confirm that. 120 runs on busy cores passed on that build, and 120 on one shortly before.
