@@ -109,6 +109,13 @@ func (p *Plan) send(ctx context.Context, w *workload.Workload, machine int, addr
 			return nil, fmt.Errorf("ask where the keys begin: %w", err)
 		}
 	}
+	var skew time.Duration // a failover leaves deliver only the successor's clock
+	if err := workload.WithConn(ctx, p.Database, func(conn *pgx.Conn) (err error) {
+		skew, err = load.Skew(ctx, conn)
+		return err
+	}); err != nil {
+		return nil, fmt.Errorf("read the database's clock: %w", err)
+	}
 	run, err := load.Start(ctx, w, config)
 	if err != nil {
 		return nil, err
@@ -120,6 +127,7 @@ func (p *Plan) send(ctx context.Context, w *workload.Workload, machine int, addr
 		return nil, err
 	}
 	log := run.Stop()
+	log.Skew = max(log.Skew, skew)
 	return log, run.Err()
 }
 
