@@ -60,7 +60,12 @@ In 24 runs the node's rows missed 3 to 58, where that sum gave 25 to 71 for dire
 | Pace the clients | Fewer flushes would overlap, which is less strict |
 | The limit is the larger of one in 500 and 1.5 times that sum | **Chosen.** It is as before up to about 27,000 rows/s. Each row's time must now also lie between its send and its reply |
 
-## Not explained: a refused call whose session stayed
+## A refused call whose session stayed
 
-`TestSessionOutlivesARefusalUnlessItReliesOnIt` failed once in CI, on PostgreSQL 17 with `backend-affinity`. A cancelled `SELECT stateless(1)` is to end its session, since the node has not looked that function up, but the session stayed.
-If the node had looked it up by then, that is right, and the test is wrong. We did not confirm that. 120 runs on busy cores passed on that build, and 120 on one shortly before.
+`TestSessionOutlivesARefusalUnlessItReliesOnIt` failed once in CI, on PostgreSQL 17. A cancelled `SELECT stateless(1)` is to end its session, since the node has not looked that function up, but the session stayed.
+240 repeats on busy cores passed, so repeating found nothing.
+
+Reading did. The test freed the pool as soon as it had sent the cancel. If the session wakes late, it has been given a backend by then, looks the function up on it, and only then notices the cancel.
+It now knows that the call leaves nothing behind, so it rightly stays. A sleep of 1.5 s between the cancel and the withdrawal in `Pool.await` failed the test at the first try, in that same case.
+
+So the test was wrong. It now reads the refusal before it frees the pool, with the same cases and verdicts, and passes with that sleep too.

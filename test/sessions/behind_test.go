@@ -39,11 +39,12 @@ func TestSessionOutlivesARefusalUnlessItReliesOnIt(t *testing.T) {
 			harness.Must(t, clients[i].Send(parseMessages(t, c.refused+" | "+c.behind)))
 			harness.Eventually(t, "the wait", func() bool { return s.gauge(t, "pgcarpool_backend_waiters", `class="session"`) == 1 })
 			harness.Must(t, clients[i].Cancel(s.proxy.Addr))
-			for _, holder := range holders {
-				holder.MustQuery(t, "COMMIT")
-			}
+			// The pool stays full until then. A backend that came before the session woke would let it look its statement up.
 			if replies := clients[i].Receive(); !strings.Contains(replies.String(), canceled) {
 				t.Fatalf("%v:\n%v", c, replies)
+			}
+			for _, holder := range holders {
+				holder.MustQuery(t, "COMMIT")
 			}
 			if replies := clients[i].Query("INSERT INTO keyless VALUES ('behind')"); replies.Broken() != c.ends {
 				t.Errorf("%v:\n%v", c, replies)
