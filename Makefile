@@ -1,11 +1,13 @@
-VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo devel)
+# Without a tag, a build is the latest release and its commit.
+RELEASE = $(shell sed -n 's/^const latestRelease = "\(.*\)"/\1/p' cmd/pgcarpool/version.go)
+VERSION ?= $(or $(shell git describe --tags --dirty 2>/dev/null),$(RELEASE)$(addprefix +,$(shell git describe --always --dirty 2>/dev/null)))
 PLATFORMS ?= linux-amd64 linux-arm64
 DIST ?= dist
 GO_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 GOLANGCI_LINT = go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 NFPM = $(CURDIR)/.cache/nfpm
 # A package's version starts with numbers, and the commits behind a tag must sort after it.
-PACKAGE_VERSION = $(shell echo '$(VERSION)' | sed -E 's/^v//; s/-([0-9]+)-g/+\1.g/; s/-dirty/.dirty/; /^[0-9]+\.[0-9]+\./!s/^/0.0.0+/')
+PACKAGE_VERSION = $(shell echo '$(VERSION)' | sed -E 's/^v//; s/\+.*//; s/-([0-9]+)-g/+\1.g/; s/-dirty/.dirty/; /^[0-9]+\.[0-9]+\./!s/^/0.0.0+/')
 # An archive has the manual alone, so its links to the journal and the code become text.
 UNLINK_SOURCE = sed -E -z -i 's,\[([^][]*)\]\((\.\./)?((journal|cmd|internal|scripts|test|\.ci)/[^)]*)\),\1 (in the source: `\3`),g'
 

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"runtime/debug"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -19,15 +18,12 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/operate/config"
 )
 
-// version is set by the Makefile.
-var version string
-
 type commandLine struct {
 	Version kong.VersionFlag `help:"Print the version."`
 
 	Serve   serveCommand   `cmd:"" help:"Run a node."`
 	Check   checkCommand   `cmd:"" help:"Test the settings against the database."`
-	Explain explainCommand `cmd:"" help:"Say whether an INSERT would be merged, and if not, why. Writes nothing."`
+	Explain explainCommand `cmd:"" help:"Say whether a statement would be merged, and if not, why. Writes nothing."`
 	Advise  adviseCommand  `cmd:"" help:"Estimate from pg_stat_statements what would merge, and what that would gain. Writes nothing."`
 }
 
@@ -74,15 +70,7 @@ func (args arguments) redact(err error) error {
 func newParser(cli *commandLine) *kong.Kong {
 	return kong.Must(cli,
 		kong.Name("pgcarpool"),
-		kong.Description("A PostgreSQL proxy that merges many clients' single-row inserts."),
+		kong.Description("A PostgreSQL proxy that merges many clients' single-row writes."),
 		kong.Vars{"version": "pgcarpool " + release()},
 		config.Environment())
-}
-
-// release falls back on what a plain "go build" records.
-func release() string {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return info.Main.Version
-	}
-	return version
 }

@@ -38,7 +38,9 @@ func (s *session) beginMerging(sql []byte) {
 	s.status.BeginMerging(sql, s.env.Dialect, s.txn.InPipeline())
 }
 
-func (s *session) endMerging() { s.m.metrics.EndMerging(&s.status, s.txn.InPipeline(), s.info) }
+func (s *session) endMerging(taken bool) {
+	s.m.metrics.EndMerging(&s.status, s.txn.InPipeline(), taken, s.info)
+}
 
 // Slowest lists the slowest merged requests of the last minutes.
 func (m *Manager) Slowest() []status.SlowRequest { return m.metrics.Slow.Slowest() }

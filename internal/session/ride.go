@@ -40,7 +40,7 @@ func (s *session) board(st *prepared.Statement) bool {
 // answerRead waits for the convoy, and answers the request unless it must pass through.
 func (s *session) answerRead(st *prepared.Statement) (done bool, err error) {
 	legs, fits := s.legs(make([]convoy.Leg, 0, sqltext.MaxStatements), st), s.rider.Await()
-	s.endMerging()
+	s.endMerging(true)
 	for i, leg := range legs {
 		fits = fits && leg.Statement.Fits(s.rider.Answer(i).Description)
 	}

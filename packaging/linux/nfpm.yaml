@@ -4,7 +4,7 @@ arch: ${ARCH}
 version: ${VERSION}
 section: database
 maintainer: The pgcarpool project
-description: A PostgreSQL proxy that merges many clients' single-row inserts
+description: A PostgreSQL proxy that merges many clients' single-row writes
 license: MIT
 contents:
   - {src: pgcarpool, dst: /usr/bin/pgcarpool}

@@ -26,6 +26,8 @@ func TestAdviseJudgesARoleThatCannotLogIn(t *testing.T) {
 		wantMentions(t, adviceUnder(t, report, "Would merge"), "by web in postgres: INSERT INTO events", "by twin", "same statement of web")
 		wantMentions(t, adviceUnder(t, report, "Writes that would pass through"), "INSERT INTO audited", "audit_trail")
 		wantRun(t, advise(pg.Admin()), 0, "its role cannot log in", "--role web")
+		pg.Admin().Exec(t, "CREATE ROLE outsider LOGIN")
+		wantRun(t, advise(pg.Admin().As("outsider", "")), 0, "That says little", "grant pg_read_all_stats to outsider")
 		wantRun(t, advise(pg.Admin(), "--role=web"), 1, "no superuser")
 		wantRun(t, advise(gateway, "--role=other"), 1, "no member")
 		wantRun(t, advise(gateway, "--role=nobody"), 1, "does not exist")

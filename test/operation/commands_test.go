@@ -107,6 +107,17 @@ func TestCheck(t *testing.T) {
 	})
 }
 
+func TestCheckTakesNoRunningNodeForDirectClients(t *testing.T) {
+	t.Parallel()
+	admin := harness.StartPostgres(t, localpg.Options{Settings: map[string]string{"max_connections": "43", "fsync": "on"}}).Admin()
+	harness.StartProxy(t, admin.URL())
+	admin.Dial(t)
+	harness.Eventually(t, "one direct client and one node", func() bool {
+		report, _ := pgcarpool(t, "check", "--upstream", admin.URL(), "--nodes=1")
+		return strings.Contains(report, "1 x about 35 backends; the server allows 40, with 1 in use apart from the running nodes (1, ")
+	})
+}
+
 func TestCheckNamesTheTimeoutOfASilentHost(t *testing.T) {
 	t.Parallel()
 	silent, err := net.Listen("tcp", "127.0.0.1:0")

@@ -43,6 +43,13 @@ func TestMergedReadIsAmongTheSlow(t *testing.T) {
 	})
 }
 
+func TestStatementThatCannotMergeIsNotAmongTheSlow(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.proxied.Exec(t, "CREATE TABLE other (id int)", "INSERT INTO other SELECT id FROM events")
+	wantRows(t, s.show(t, "SLOW", "statement"))
+}
+
 func (s site) openMetrics(t *testing.T) string {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+s.HTTP+"/metrics", nil)

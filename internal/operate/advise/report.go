@@ -9,10 +9,11 @@ import (
 
 // Limits on what is printed.
 const (
-	maxListed   = 10 // statements in each part
-	maxSQL      = 110
-	leastShare  = 0.001 // of the work, for a statement that only passes through
-	fewInBlocks = 0.1   // of a statement's calls
+	maxListed    = 10 // statements in each part
+	maxSQL       = 110
+	leastShare   = 0.001 // of the work, for a statement that only passes through
+	fewInBlocks  = 0.1   // of a statement's calls
+	muchUnjudged = 0.5   // of the work
 )
 
 // Report is what Run has found.
@@ -101,7 +102,7 @@ func (r *Report) String() string {
 	}
 	cause := func(st *statement, _ float64) ([]string, bool) { return []string{"Cause: " + st.owner + "."}, true }
 	r.list(&text, "Of all these, the ones whose clients may each keep a backend", func(st *statement) bool { return st.owner != "" && !st.byValues }, cause)
-	r.list(&text, "The ones that may do so unless their values, which the statistics hide, settle it", func(st *statement) bool { return st.byValues }, cause)
+	r.list(&text, "The ones that may pin their clients, unless their values, which the statistics hide, settle it", func(st *statement) bool { return st.byValues }, cause)
 	return text.String() + unseen
 }
 
@@ -118,22 +119,36 @@ func (r *Report) verdict() string {
 		low, high = r.Workload().Gain(&Measured, r.clients)
 		text += fmt.Sprintf("For the %d connections that are busy now, it is %.1f to %.1f times.\n", r.clients, low, high)
 	}
+	if share := r.share(func(st *statement) bool { return r.fateOf(st) == unjudged }); share >= muchUnjudged {
+		text += fmt.Sprintf("That says little, since %.0f%% of the work could not be judged. The causes are below.\n", 100*share)
+	}
 	return text
+}
+
+// share returns the part of the work that some statements take.
+func (r *Report) share(belongs func(*statement) bool) float64 {
+	var total, sum float64
+	for _, st := range r.statements {
+		if total += st.cost; belongs(st) {
+			sum += st.cost
+		}
+	}
+	return sum / total
 }
 
 // list writes one part, unless no statement belongs there.
 func (r *Report) list(text *strings.Builder, heading string, belongs func(*statement) bool, describe func(st *statement, share float64) (notes []string, listed bool)) {
-	var total, sum float64
+	var total float64
 	var members []*statement
 	for _, st := range r.statements {
 		if total += st.cost; belongs(st) {
-			members, sum = append(members, st), sum+st.cost
+			members = append(members, st)
 		}
 	}
 	if len(members) == 0 {
 		return
 	}
-	fmt.Fprintf(text, "\n%s: %.0f%% of the work\n", heading, 100*sum/total)
+	fmt.Fprintf(text, "\n%s: %.0f%% of the work\n", heading, 100*r.share(belongs))
 	shown := 0
 	for _, st := range members {
 		share := st.cost / total

@@ -14,8 +14,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
 )
 
-// Hardened databases withhold the statistics views, so this calls the functions behind them. Other roles' backends
-// show little there, but always the database.
+// Hardened databases withhold the statistics views, so this calls the functions behind them.
 const factsSQL = `
 SELECT pg_catalog.json_build_object(
 	'Release', pg_catalog.current_setting('server_version'),
@@ -28,9 +27,7 @@ SELECT pg_catalog.json_build_object(
 	'SynchronousStandbys', pg_catalog.current_setting('synchronous_standby_names'),
 	'LacksBarrier', NOT ` + backend.MayBarrierSQL + `,
 	'Replicas', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_stat_get_wal_senders()),
-	'Candidates', ` + backend.CandidatesSQL + `,
-	` + share.ConnectionsSQL + `)
-FROM pg_catalog.pg_stat_get_activity(NULL)`
+	'Candidates', ` + backend.CandidatesSQL + `)`
 
 // database is what the checks need to know of the primary.
 type database struct {
@@ -52,7 +49,7 @@ type database struct {
 	Replicas            int
 	Candidates          int // those of them that may be synchronous
 	LacksBarrier        bool
-	share.Connections
+	share.Survey
 }
 
 func inspect(ctx context.Context, upstream *primary.Upstream) (database, error) {
@@ -70,8 +67,10 @@ func inspect(ctx context.Context, upstream *primary.Upstream) (database, error) 
 		return db, fmt.Errorf("read the server's settings: %w", err)
 	}
 	db.names, _ = conn.Query(ctx, databasesSQL) // eachDatabase reports a failure
+	if db.Survey, err = share.TakeSurvey(ctx, conn); err != nil {
+		return db, err
+	}
 	err = json.Unmarshal([]byte(rows[0][0]), &db)
-	db.InUse-- // by this check
 	return db, err
 }
 
@@ -174,7 +173,7 @@ func (db database) budget(nodes, maxBackends int) Finding {
 	if maxBackends == 0 {
 		return db.share(nodes)
 	}
-	sum := fmt.Sprintf("%d x max-backends %d = %d; the server allows %d, with %d in use", nodes, maxBackends, wanted, allowed, db.InUse)
+	sum := fmt.Sprintf("%d x max-backends %d = %d; %s", nodes, maxBackends, wanted, db.usage())
 	switch {
 	case wanted > allowed:
 		return s.is(Failed, "%s; lower max-backends or raise max_connections", sum)
@@ -184,11 +183,19 @@ func (db database) budget(nodes, maxBackends int) Finding {
 	return s.is(OK, "%s", sum)
 }
 
+func (db database) usage() string {
+	text := fmt.Sprintf("the server allows %d, with %d in use", db.Allowed, db.InUse)
+	if db.Nodes > 0 {
+		text += fmt.Sprintf(" apart from the running nodes (%d, which hold %d)", db.Nodes, db.Held)
+	}
+	return text
+}
+
 // share is budget for nodes that size theirs from the server.
 func (db database) share(nodes int) Finding {
 	const s subject = "connections"
 	each := share.OfEach(db.Connections, nodes)
-	sum := fmt.Sprintf("%d x about %d backends; the server allows %d, with %d in use", nodes, each, db.Allowed, db.InUse)
+	sum := fmt.Sprintf("%d x about %d backends; %s", nodes, each, db.usage())
 	switch {
 	case nodes*each > db.Allowed:
 		return s.is(Failed, "%s; run fewer nodes or raise max_connections", sum)

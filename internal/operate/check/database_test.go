@@ -44,7 +44,7 @@ func TestVerdicts(t *testing.T) {
 		{func(db *database) { db.InUse = 2 }, budget(4), Warning, "2 in use"},
 		{func(*database) {}, budget(5), Failed, "allows 97"},
 	} {
-		db := database{version: 150018, Fsync: true, FullPageWrites: true, SynchronousCommit: "on", Connections: share.Connections{Allowed: 97}}
+		db := database{version: 150018, Fsync: true, FullPageWrites: true, SynchronousCommit: "on", Survey: share.Survey{Connections: share.Connections{Allowed: 97}}}
 		test.change(&db)
 		if got := test.check(db); got.Verdict != test.verdict || !strings.Contains(got.Text, test.mention) {
 			t.Errorf("%+v: got %+v, want %s with %q", db, got, test.verdict, test.mention)

@@ -353,7 +353,7 @@ func (p *parser) column(star bool) *term {
 	}
 	switch {
 	case p.isByte('('):
-		p.refuse(hintCompute, "%s uses %s(..), which merged inserts do not support", p.clause, strings.ToUpper(ref.Name))
+		p.refuse(hintCompute, "%s uses %s(..), which merged writes do not support", p.clause, strings.ToUpper(ref.Name))
 	case p.tok.Kind == Param:
 		p.refuse("Write it as a cast, such as 'x'::type.", "%s has a typed literal that cannot become a parameter", p.clause)
 	case p.inRow && p.sourced:

@@ -189,9 +189,9 @@ func (p *parser) unexpected() {
 	case p.isByte('.'):
 		p.refuse("Name a whole column, and no database.", "%s names a field of a column, or has a name of too many parts", p.clause)
 	case p.tok.Kind == Word:
-		p.refuse(hintSyntax, "%s uses %s, which merged inserts do not support there", p.clause, strings.ToUpper(string(p.text())))
+		p.refuse(hintSyntax, "%s uses %s, which merged writes do not support there", p.clause, strings.ToUpper(string(p.text())))
 	case p.tok.Kind == Punct || p.tok.Kind == Operator:
-		p.refuse(hintSyntax, "%s uses the sign %q, which merged inserts do not support there", p.clause, p.text())
+		p.refuse(hintSyntax, "%s uses the sign %q, which merged writes do not support there", p.clause, p.text())
 	default:
 		p.fail(errSyntax)
 	}

@@ -42,7 +42,7 @@ func BenchmarkShowing(b *testing.B) {
 		s := new(Status)
 		for pb.Next() {
 			s.BeginMerging(sql, sqltext.Dialect{}, false)
-			m.EndMerging(s, false, func() ClientInfo { return s.Fill(ClientInfo{}) })
+			m.EndMerging(s, false, true, func() ClientInfo { return s.Fill(ClientInfo{}) })
 			m.CountRequest(s, "shop", "app", true)
 			s.SetState(Idle, false)
 		}

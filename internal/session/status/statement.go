@@ -62,12 +62,13 @@ func (s *Status) BeginMerging(sql []byte, d sqltext.Dialect, inPipeline bool) {
 	s.merging.set(Text{sql, d})
 }
 
-// EndMerging takes a session whose request has left its batch or convoy. info is called if that is the slowest of its second.
-func (m *Metrics) EndMerging(s *Status, inPipeline bool, info func() ClientInfo) {
+// EndMerging takes a session whose request has left its batch or convoy, or was not taken for one.
+// info is called if that is the slowest of its second.
+func (m *Metrics) EndMerging(s *Status, inPipeline, taken bool, info func() ClientInfo) {
 	if s.State() == Merging { // or else it has a backend by now
 		s.SetState(Idle, inPipeline)
 	}
-	if took := time.Duration(plain.Moment(s.since.Load()) - s.merging.began); m.Slow.isRecord(took) {
+	if took := time.Duration(plain.Moment(s.since.Load()) - s.merging.began); taken && m.Slow.isRecord(took) {
 		m.Slow.note(took, info())
 	}
 	s.merging.set(Text{})

@@ -98,7 +98,7 @@ func (t *target) keepPasswords(old *target, primary string) {
 func (p *ownPassword) explain(e *wire.Error, user, text string) *wire.Error {
 	if text == "" {
 		return wire.Fatalf(e.Code, `the database asks for the password of user "%s", and none is set; `+
-			"give it in the upstream URL or in upstream-password-file", user)
+			"give it in the upstream URL or in upstream-password-file, or set PGPASSWORD", user)
 	}
 	if oddity := credential.Oddity(text); oddity != "" {
 		return wire.Fatalf(e.Code, "%s; note that %s %s", e.Message, p.source, oddity)

@@ -29,18 +29,15 @@ const (
 	maxFormat  = " max %d" // follows if the node has a max-backends
 )
 
-// ConnectionsSQL gives the members of a JSON object for Connections, in a query of pg_stat_get_activity.
-const ConnectionsSQL = `'Allowed', pg_catalog.current_setting('max_connections')::int
-	- pg_catalog.current_setting('superuser_reserved_connections')::int
-	- COALESCE(pg_catalog.current_setting('reserved_connections', true)::int, 0),
-'InUse', pg_catalog.count(*) FILTER (WHERE datid IS NOT NULL AND usesysid IS NOT NULL)`
-
 // Connections is how many the server allows to ordinary roles, and how many it has.
 type Connections struct{ Allowed, InUse int }
 
 const (
 	nameSQL   = "SELECT pg_catalog.set_config('application_name', $1, false)"
-	censusSQL = `SELECT pg_catalog.json_build_object(` + ConnectionsSQL + `,
+	censusSQL = `SELECT pg_catalog.json_build_object('Allowed', pg_catalog.current_setting('max_connections')::int
+	- pg_catalog.current_setting('superuser_reserved_connections')::int
+	- COALESCE(pg_catalog.current_setting('reserved_connections', true)::int, 0),
+'InUse', pg_catalog.count(*) FILTER (WHERE datid IS NOT NULL AND usesysid IS NOT NULL),
 'Prepares', pg_catalog.current_setting('max_prepared_transactions') <> '0',
 'Standbys', pg_catalog.current_setting('synchronous_standby_names') <> '',
 'Alive', pg_catalog.json_agg(pid) FILTER (WHERE pid = ANY ($1::int[])),
