@@ -27,9 +27,6 @@ type storing struct {
 	adds, tested bool // it adds to a stored value; it has a condition behind that
 }
 
-// skipWords matches a text in which an insert may meet a key without an error.
-var skipWords = regexp.MustCompile(`(?i)\b(conflict|merge|exists|found|unique_violation|23505|others)\b`)
-
 // readCode reads a body, and the strings that it may execute.
 func (f *flow) readCode(source string, maySkip bool, depth int) {
 	c, maySkip := newCursor([]byte(source), standard), maySkip || skipWords.MatchString(source)
