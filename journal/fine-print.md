@@ -16,6 +16,7 @@ They are not kept up to date: the code, `pgcarpool explain` and `pgcarpool check
 | Any function that is not listed above, or a subquery, in the table's defaults, checks, indexes, policies, domains or casts | Compute the value in the application |
 | Other syntax in those, or in the partition keys above or below the table, such as `XMLELEMENT`, or `JSON_VALUE` that returns a time | The same |
 | A domain whose check calls a SQL function, or an `IMMUTABLE` one on constants; PostGIS's `ST_Transform` | Write the expression out, or transform the value beforehand |
+| A function that the planner may run in an index, check, partition key or statistics of a foreign key's parent, or in the table's own statistics, does more than compute | Let it only compute |
 | A type, index or C function of another extension, such as PostGIS, which could send a notice | Name it in `quiet-extensions` if merged rows may miss its notices |
 | An implicit cast of the database's own, other than to text, may apply to a value in `SET`, `WHERE` or a branch | Write the cast out |
 | `ON CONFLICT DO SELECT` | Use `DO NOTHING` or `DO UPDATE` |

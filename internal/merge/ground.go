@@ -14,6 +14,8 @@ type ground struct {
 	names            *catalog.Names
 	table            catalog.Table // as Prove has widened it
 	resolved, proved string        // the conditions under which the rest holds
+	planned          []string      // and those for the table's Planned expressions
+	plannedCode      bool          // whose functions were proved under one search path
 }
 
 const namesBytes = 8 << 10
@@ -25,6 +27,9 @@ func readGround(b *flush.Backend, r recent, ask *catalog.Ask, table *catalog.Tab
 		if g.names, g.resolved, err = resolveOnce(b, r, ask); err == nil {
 			g.proved, err = g.names.Prove(b, ask, &g.table, events, r.scope.dialect)
 		}
+		if err == nil {
+			err = g.provePlanned(b, r)
+		}
 		if len(ask.Sources) == 0 { // those have facts of their own
 			size = len(g.resolved) + len(g.proved) + table.Weight()
 			if g.proved != "" { // or else the names are shared
@@ -33,6 +38,21 @@ func readGround(b *flush.Backend, r recent, ask *catalog.Ask, table *catalog.Tab
 		}
 		return g, size, err
 	})
+}
+
+// provePlanned is apart from the rest, since a plan need not know of code that only the planner runs.
+func (g *ground) provePlanned(b *flush.Backend, r recent) error {
+	ask := g.table.PlannedAsk()
+	if ask == nil {
+		return nil
+	}
+	names, resolved, err := resolveOnce(b, r, ask)
+	if err != nil {
+		return err
+	}
+	proved, err := names.ProvePlanned(b, &g.table, r.scope.dialect)
+	g.planned, g.plannedCode = slices.DeleteFunc([]string{resolved, proved}, func(c string) bool { return c == "" }), proved != ""
+	return err
 }
 
 // resolveOnce is resolve, whose answer serves all tables if Prove has nothing to add to it.

@@ -12,7 +12,17 @@ Case: `leak-foreign-keys-test-runs-the-other-tables-index`. Found by a model tha
 
 The same leak then showed by that table's statistics, and by its partitions' indexes and checks. Those are now read too, with the partition keys.
 
-**Merged rows** run the same test. Their client did not get the setting, and other clients did. Now a table does not merge if an index of a parent calls a function of the database's own that takes no column.
-To vet the parent's indexes like the table's own would also have stopped the children of a parent with an ordinary SQL function in an index.
+**Merged rows** run the same test. Their client did not get the setting, and other clients did. Case: `leak-merged-rows-foreign-key-runs-the-parents-statistics`.
 
-**What stays.** A merged table's version covers neither its parents' statistics nor their partitions, so those are not read for it. The case shows the first. By the code, a call is also missed inside a SQL function that takes a column and is inlined.
+The first fix stopped a table from merging if a parent's index had a call that takes no column. That was a list of one trigger. Eight more are in the case:
+the parent's statistics, a partition's index or check, a call inside an inlined SQL function, in an argument's default or in a domain's check, `coalesce(1, id)`, whose column the planner drops,
+a body that is replaced later, and the statistics of the table itself under an update.
+
+| Option | Verdict |
+|---|---|
+| Vet the parents' expressions like the table's own | It stops the children of any parent with an ordinary SQL function in an index, or with PostGIS, and makes their plans ones that run code |
+| Refuse any function of the database's own there | The same loss, and more |
+| **Prove only what the planner can run, apart from the plan** | Chosen |
+
+The planner can run a function if it is inlined, has a computed default, or is immutable and has no column as a whole argument. Such a one must be proved to only compute, and all the others are watched by name.
+A table's version now covers its statistics on expressions, the parents of its partitions' own keys, and all parents' partitions. So a child of over 200 partitions sends a batch again after an `ANALYZE` of one, as such a table itself does.

@@ -144,12 +144,13 @@ type Function struct {
 	Extension  string   // that has it, if it is written in C; or else its library
 	Types      []uint32 // of its result and arguments
 
-	OID     uint32
-	Coded   bool // it is a user's, in SQL or PL/pgSQL
-	Inlined bool // it is in SQL, and the planner may put its body in its place
-	Schema  string
-	Work    *plain.Work `json:"-"` // of one that is Coded; see Prove
-	inBody  bool        // it comes from Called
+	OID             uint32
+	Coded           bool // it is a user's, in SQL or PL/pgSQL
+	Inlined         bool // it is in SQL, and the planner may put its body in its place
+	Schema          string
+	ComputesDefault bool        // an argument's default is more than a constant
+	Work            *plain.Work `json:"-"` // of one that is Coded; see Prove
+	inBody          bool        // it comes from Called
 }
 
 // Values of Function.Volatility.

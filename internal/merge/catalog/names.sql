@@ -80,6 +80,7 @@ SELECT pg_catalog.json_build_object(
       'builtIn', p.oid < 16384, 'types', ARRAY(SELECT prorettype::int8 UNION ALL SELECT pg_catalog.unnest(proargtypes)::int8),
       'oid', p.oid::int8, 'schema', (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = pronamespace),
       'inlined', prolang = 14 AND prosrc !~* '^[[:space:]]*(insert|update)[[:space:]]',
+      'computesDefault', coalesce(proargdefaults::text ~ '[{](?!CONST )', false),
       'coded', p.oid >= 16384 AND prokind = 'f' AND (SELECT lanname IN ('sql', 'plpgsql') FROM pg_catalog.pg_language WHERE oid = prolang),
       'native', p.oid < 16384 OR (SELECT lanname IN ('c', 'internal') FROM pg_catalog.pg_language WHERE oid = prolang)
         AND coalesce(proargdefaults::text !~ '[{](?!CONST )', true))

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strconv"
 )
@@ -18,7 +19,7 @@ func (t *Table) RunsNoMoreThan(old *Table) bool {
 	unclear := func(e Expression) bool { return e.Unknown != "" || e.Subquery || e.RowOperator }
 	same := func(a, b Trigger) bool { return a.Function == b.Function && a.Events == b.Events }
 	return t.QualifiedName() == old.QualifiedName() && len(t.Obstacles) == 0 && slices.EqualFunc(t.Triggers, old.Triggers, same) &&
-		!slices.ContainsFunc(t.Expressions, unclear) && !slices.ContainsFunc(t.reaches(), isNew)
+		reflect.DeepEqual(t.Planned, old.Planned) && !slices.ContainsFunc(t.Expressions, unclear) && !slices.ContainsFunc(t.reaches(), isNew)
 }
 
 // NewCallsAreTame returns a condition that no built-in function which t has gained can leave anything in a session.

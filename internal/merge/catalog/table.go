@@ -80,7 +80,7 @@ type Table struct {
 	RunsQueries    bool           // the role may call query_to_xml, which hardened databases withhold
 	ColumnGrants   bool           // some role has rights on single columns
 	Members        []uint32       // the table and its partitions
-	Related        []uint32       // its sequences, the tables that it is a partition of, and the parents of its foreign keys
+	Related        []uint32       // its sequences, the tables that it is a partition of, and the parents of its foreign keys with their partitions
 	PolicyRoles    []Role         // that its policies name, if they apply
 	Written        []sqltext.Name `json:"-"` // the tables that a statement's functions write; see Prove
 	Extensions     []string       // that have its access method, or the operator classes of its indexes and partition keys
@@ -97,7 +97,7 @@ type Table struct {
 	Triggers    []Trigger
 	ForeignKeys []ForeignKey // those that are enforced and have no PERIOD
 
-	ParentIndexes []Expression // those of its foreign keys' parents that may call a function that is not built in, each with its name as Place
+	Planned []Expression // see PlannedAsk. Each has its table's name as Place
 }
 
 // Fingerprint differs between two readings of a table if any fact does.
@@ -188,21 +188,11 @@ func readTable(query Query, name string) (*Table, error) {
 	t := new(read.Table)
 	t.reading, t.Obstacles = read, slices.Clone(t.Obstacles)
 	vetMajor(read.Major, t)
-	t.vetParents()
 	if read.Timescale {
 		t.Substance = t.Fingerprint // there are further facts
 		return t, vetHypertable(query, t)
 	}
 	return t, nil
-}
-
-// vetParents finds code that a foreign key's test would run. That is a query on the parent, whose planner folds the calls in the indexes there.
-func (t *Table) vetParents() {
-	for _, e := range t.ParentIndexes {
-		if slices.ContainsFunc(e.Folded, func(oid uint32) bool { return oid >= FirstUserOID }) {
-			t.Obstacles = append(t.Obstacles, "index "+e.Place+" of a foreign key's parent calls a function with constant arguments")
-		}
-	}
 }
 
 func decode(text []byte, into any) error {

@@ -57,6 +57,26 @@ WITH RECURSIVE named AS (
   SELECT conname, contype, conrelid, confrelid, conindid, conexclop || conpfeqop AS operators, conparentid, coninhcount, condeferrable, condeferred, conbin,
          oid, conrelid = (SELECT oid FROM target) AS own
   FROM pg_catalog.pg_constraint WHERE conrelid = ANY ((SELECT oids FROM members)::oid[]) AND contype <> 'n'
+), parent_levels(oids) AS (
+  SELECT ARRAY(SELECT DISTINCT confrelid FROM constraints WHERE contype = 'f')
+  UNION ALL
+  SELECT ARRAY(
+    SELECT inhrelid FROM pg_catalog.pg_inherits
+    WHERE inhparent = ANY (ARRAY(SELECT oid FROM pg_catalog.pg_class WHERE oid = ANY (oids) AND relkind = 'p')))
+  FROM parent_levels WHERE oids <> '{}'
+), parents AS (
+  -- The other tables that the tests of any member's foreign keys read.
+  SELECT ARRAY(SELECT pg_catalog.unnest(oids) FROM parent_levels EXCEPT SELECT pg_catalog.unnest(oids) FROM members) AS oids
+), parent_keys(owner, tree, classes) AS (
+  SELECT indrelid, pg_catalog.concat(indexprs::text, indpred::text), indclass FROM pg_catalog.pg_index WHERE indrelid = ANY ((SELECT oids FROM parents)::oid[])
+  UNION ALL
+  SELECT partrelid, partexprs::text, partclass FROM pg_catalog.pg_partitioned_table WHERE partrelid = ANY ((SELECT oids FROM parents)::oid[])
+), planned(owner, tree) AS (
+  SELECT owner, tree FROM parent_keys
+  UNION ALL
+  SELECT conrelid, conbin::text FROM pg_catalog.pg_constraint WHERE conrelid = ANY ((SELECT oids FROM parents)::oid[]) AND contype = 'c'
+  UNION ALL
+  SELECT stxrelid, stxexprs::text FROM pg_catalog.pg_statistic_ext WHERE stxrelid = ANY ((SELECT oids FROM parents) || (SELECT oids FROM members))
 ), indexes AS (
   -- Without the copies that an index has in each partition.
   SELECT *, indrelid = (SELECT oid FROM target) AS own FROM pg_catalog.pg_index
@@ -78,7 +98,7 @@ WITH RECURSIVE named AS (
   SELECT ARRAY(
     SELECT seqrelid FROM pg_catalog.pg_sequence WHERE seqrelid = ANY (ARRAY(SELECT pg_catalog.unnest(draws) FROM columns))
     UNION SELECT oid FROM lineage WHERE oid <> (SELECT oid FROM target)
-    UNION SELECT confrelid FROM own_constraints WHERE contype = 'f' ORDER BY 1) AS oids
+    UNION SELECT pg_catalog.unnest(oids) FROM parents ORDER BY 1) AS oids
 ), expressions(place, attnum, tree, text) AS (
   -- Those with an attnum run only when that column takes its default. Printing with a relation waits for its lock.
   SELECT CASE WHEN attgenerated = '' THEN 'the default of column ' ELSE 'generated column ' END || attname,
@@ -133,7 +153,8 @@ WITH RECURSIVE named AS (
       SELECT oprcode::oid FROM pg_catalog.pg_operator WHERE oid = ANY (ARRAY(SELECT pg_catalog.unnest(operators) FROM constraints))
       UNION ALL
       SELECT amproc::oid FROM pg_catalog.pg_amproc WHERE amprocfamily = ANY (ARRAY(
-        SELECT opcfamily FROM pg_catalog.pg_opclass WHERE oid = ANY ((SELECT oids FROM operator_classes)::oid[])))))
+        SELECT opcfamily FROM pg_catalog.pg_opclass WHERE oid = ANY (
+          (SELECT oids FROM operator_classes) || ARRAY(SELECT c FROM parent_keys, pg_catalog.unnest(classes) c WHERE c >= 16384))))))
     AND oid >= 16384 AND NOT (SELECT lanname IN ('c', 'internal') FROM pg_catalog.pg_language WHERE oid = prolang)
   UNION ALL
   {{unknown columns}}
@@ -221,11 +242,11 @@ SELECT pg_catalog.json_build_object(
   'expressions', ARRAY(
     SELECT pg_catalog.json_build_object('place', place, 'column', attnum, 'text', text, 'tree', tree)
     FROM expressions ORDER BY place, attnum, tree),
-  'parentIndexes', ARRAY(
-    SELECT pg_catalog.json_build_object('place', (SELECT relname FROM pg_catalog.pg_class WHERE oid = indexrelid), 'tree', pg_catalog.concat(indexprs::text, indpred::text))
-    FROM pg_catalog.pg_index
-    WHERE indrelid = ANY (ARRAY(SELECT confrelid FROM own_constraints WHERE contype = 'f' AND confrelid <> conrelid))
-      AND pg_catalog.concat(indexprs::text, indpred::text) COLLATE pg_catalog."C" ~ 'funcid [0-9]{5}' ORDER BY indexrelid),
+  'planned', ARRAY(
+    SELECT pg_catalog.json_build_object('place', (SELECT relname FROM pg_catalog.pg_class WHERE oid = first), 'tree', tree) FROM (
+      SELECT pg_catalog.min(owner), tree COLLATE pg_catalog."C" FROM planned
+      WHERE tree COLLATE pg_catalog."C" ~ '(funcid|resulttype) [0-9]{5}' GROUP BY 2) each(first, tree)
+    ORDER BY first, tree),
   'checks', ARRAY(SELECT pg_catalog.pg_get_expr(conbin, {{printed}}) FROM own_constraints WHERE contype = 'c' AND (SELECT printed FROM named) ORDER BY oid),
   'keys', ARRAY(
     SELECT pg_catalog.json_build_object('constraint', name, 'plain', exact AND whole, 'exact', exact, 'columns', columns,

@@ -65,7 +65,7 @@ func TestFacts(t *testing.T) {
 		if s := table.Columns[0].Sequences[0]; s.Min != -9 || s.Max != -1 || s.Increment != -2 || !s.Cycles || len(table.Column("n").Sequences) != 1 {
 			t.Errorf("the sequence is %+v", s)
 		}
-		if keys := table.ForeignKeys; len(keys) != 1 || keys[0].ParentPartitions != 2 || len(table.Related) != 3 {
+		if keys := table.ForeignKeys; len(keys) != 1 || keys[0].ParentPartitions != 2 || len(table.Related) != 5 {
 			t.Errorf("the foreign keys are %+v, and the related tables %v", keys, table.Related)
 		}
 		same(t, "referenced", []bool{table.Columns[0].Referenced, table.Columns[1].Referenced}, []bool{true, false})
@@ -100,6 +100,8 @@ func TestVersionFollowsWhatMatters(t *testing.T) {
 			{"CREATE INDEX CONCURRENTLY ON t (id)", false},
 			{"VACUUM ANALYZE t", false},
 			{"CREATE INDEX ON t (abs(a))", true},
+			{"CREATE STATISTICS pair ON id, a FROM t", false},
+			{"CREATE STATISTICS computed ON (abs(a)) FROM t", true},
 			{"CREATE UNIQUE INDEX ON t (a)", true},
 			{"ALTER SEQUENCE t_id_seq MAXVALUE 9", true},
 			{"ALTER SEQUENCE t_id_seq CYCLE", true},

@@ -25,6 +25,7 @@ const VersionOfR = `pg_catalog.concat(` + VersionStartOfR + `, pg_catalog.encode
   ARRAY(SELECT xmin FROM pg_catalog.pg_attrdef WHERE adrelid OPERATOR(pg_catalog.=) ANY (r) ORDER BY adrelid, adnum),
   ARRAY(SELECT xmin FROM pg_catalog.pg_constraint WHERE conrelid OPERATOR(pg_catalog.=) ANY (r) ORDER BY conrelid, contypid, conname),
   ARRAY(SELECT xmin FROM pg_catalog.pg_index WHERE indrelid OPERATOR(pg_catalog.=) ANY (r) AND (` + indexMatters + `) ORDER BY indrelid, indexrelid),
+  ARRAY(SELECT xmin FROM pg_catalog.pg_statistic_ext WHERE stxrelid OPERATOR(pg_catalog.=) ANY (r) AND stxexprs IS NOT NULL ORDER BY oid),
   ARRAY(SELECT xmin FROM pg_catalog.pg_trigger WHERE tgrelid OPERATOR(pg_catalog.=) ANY (r) ORDER BY tgrelid, tgname),
   ARRAY(SELECT xmin FROM pg_catalog.pg_policy WHERE polrelid OPERATOR(pg_catalog.=) ANY (r) ORDER BY polrelid, polname),
   ARRAY(SELECT xmin FROM pg_catalog.pg_rewrite WHERE ev_class OPERATOR(pg_catalog.=) ANY (r) ORDER BY ev_class, rulename),
