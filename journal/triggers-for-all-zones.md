@@ -26,4 +26,4 @@ The price: a body with `interval '1 day'`, or any other string with a digit, kee
 ## What a test of 31 bodies found
 
 Clients in three zones ran each through a node and directly. No plan leaked. A domain's check did, with or without a trigger: a backend folds it once, and dropping plans does not drop that.
-So `age()` or `AT TIME ZONE` on constants gave all writers the first one's verdict. Such writes now pass through. Indexes, partition keys and JSON paths with such constants were not tried.
+So `age()` or `AT TIME ZONE` on constants gave all writers the first one's verdict. Such writes now pass through. [Indexes and partition keys did the same](bugs/index-kept-the-first-writers-zone.md).

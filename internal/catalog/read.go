@@ -11,6 +11,7 @@ import (
 	"errors"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -52,7 +53,7 @@ var LookUps = [...]string{versionsSQL, definitionsSQL}
 
 // query returns SQL for a row for each key: the server's start, its stamp, and any more columns. Hexadecimal means the same in every client's encoding.
 func query(described, more string) string {
-	parts := "SELECT * FROM (" + partsSQL + ") p WHERE k.form <> 'ambient' UNION ALL SELECT * FROM (" + ambientSQL + ") p WHERE k.form = 'ambient'"
+	parts := "SELECT * FROM (" + strings.Replace(partsSQL, "PLANNED", PlannedPattern, 1) + ") p WHERE k.form <> 'ambient' UNION ALL SELECT * FROM (" + ambientSQL + ") p WHERE k.form = 'ambient'"
 	return comment.ReplaceAllString("SELECT (SELECT "+backend.StartedSQL+"), d.* FROM\n"+keysSQL+
 		", LATERAL (SELECT coalesce(sum(hashtextextended(concat(kind, stamp) COLLATE \"C\", 0) >> 24), 0)"+more+" FROM ("+description.ReplaceAllString(parts, described)+") parts (kind, stamp, about)) d ORDER BY k.n", "")
 }

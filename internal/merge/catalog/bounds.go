@@ -1,6 +1,9 @@
 package catalog
 
-import "strconv"
+import (
+	"slices"
+	"strconv"
+)
 
 const boundsSQL = `SELECT pg_catalog.string_agg(coalesce(pg_catalog.pg_get_partition_constraintdef(relid), 'true'), ' OR ' ORDER BY relid DESC)
 FROM pg_catalog.pg_partition_tree($1::pg_catalog.oid) WHERE isleaf`
@@ -12,7 +15,7 @@ const maxBounds = 256
 // in t, or nothing if there is no need for one or it would be too long. Unlike
 // ReadTable, it waits for the lock of every partition.
 func ReadBounds(query Query, t *Table) (string, error) {
-	if len(t.Members) > maxBounds || !t.Partitioned && !t.Partition {
+	if len(t.Members) > maxBounds || !t.Partitioned && !t.Partition || slices.ContainsFunc(t.Expressions, Expression.KeepsStyle) { // reading them would keep it too
 		return "", nil
 	}
 	text, err := query(boundsSQL, strconv.Itoa(int(t.OID)))

@@ -16,7 +16,7 @@ func Reread(query Query, t *Table) (*Table, error) {
 func (t *Table) RunsNoMoreThan(old *Table) bool {
 	known := old.reaches()
 	isNew := func(oid uint32) bool { return oid >= FirstUserOID && !slices.Contains(known, oid) }
-	unclear := func(e Expression) bool { return e.Unknown != "" || e.Subquery || e.RowOperator }
+	unclear := func(e Expression) bool { return e.Unknown != "" || e.Subquery || e.RowOperator || e.Styled }
 	same := func(a, b Trigger) bool { return a.Function == b.Function && a.Events == b.Events }
 	return t.QualifiedName() == old.QualifiedName() && len(t.Obstacles) == 0 && slices.EqualFunc(t.Triggers, old.Triggers, same) &&
 		reflect.DeepEqual(t.Planned, old.Planned) && !slices.ContainsFunc(t.Expressions, unclear) && !slices.ContainsFunc(t.reaches(), isNew)

@@ -31,6 +31,9 @@ func (n *Names) ProvePlanned(s Server, t *Table, d sqltext.Dialect) (condition s
 	for _, oid := range slices.Sorted(maps.Keys(n.Types)) {
 		simplified = append(simplified, n.Types[oid].Rules...)
 	}
+	if i := slices.IndexFunc(simplified, func(e Expression) bool { return e.Styled }); i >= 0 {
+		t.Obstacles = append(slices.Clip(t.Obstacles), "the planner may compute a constant under one client's settings when it reads "+simplified[i].Place)
+	}
 	run := &Names{}
 	var places []string
 	for _, f := range n.Functions {

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
@@ -34,6 +35,7 @@ var expand = strings.NewReplacer(
 	"{{version of r}}", asClient(VersionOfR), "{{index matters}}", indexMatters, "{{sequence}}", sequenceSQL, "{{casts}}", castsSQL,
 	"{{decodable}}", decodableSQL, "{{unknown columns}}", unknownColumnsSQL, "{{extension of p}}", extensionSQL,
 	"{{relation of name}}", asClient("to_regclass(name)::oid")+"::oid", "{{type of name}}", asClient("to_regtype(name)::oid")+"::oid",
+	"{{planned}}", catalog.PlannedPattern,
 	"{{printed}}", "(SELECT oid FROM named WHERE printed)", "{{schemas}}", asClient("current_schemas(true)")+"::name[]",
 ).Replace
 

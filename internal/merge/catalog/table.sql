@@ -245,7 +245,7 @@ SELECT pg_catalog.json_build_object(
   'planned', ARRAY(
     SELECT pg_catalog.json_build_object('place', (SELECT relname FROM pg_catalog.pg_class WHERE oid = first), 'tree', tree) FROM (
       SELECT pg_catalog.min(owner), tree COLLATE pg_catalog."C" FROM planned
-      WHERE tree COLLATE pg_catalog."C" ~ '(funcid|resulttype) [0-9]{5}' GROUP BY 2) each(first, tree)
+      WHERE tree COLLATE pg_catalog."C" ~ '{{planned}}' GROUP BY 2) each(first, tree)
     ORDER BY first, tree),
   'checks', ARRAY(SELECT pg_catalog.pg_get_expr(conbin, {{printed}}) FROM own_constraints WHERE contype = 'c' AND (SELECT printed FROM named) ORDER BY oid),
   'keys', ARRAY(

@@ -4,13 +4,18 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 )
 
+const hintResult = "Write the constant's result in its place."
+
 // vetKept refuses what a backend keeps until it closes, however it has changed. Only sessions follow that.
 func (b *builder) vetKept() {
+	for _, e := range b.rules() {
+		if e.KeepsStyle() || e.Styled && strings.Contains(e.Place, " of domain ") {
+			b.note(refuse(hintResult, "%s computes a constant that may depend on a setting, and a backend keeps it for all clients", e.Place))
+		}
+	}
 	for _, f := range b.Names.Functions {
 		if f.Extension == "postgis" && f.Name == "st_transform" {
 			b.note(refuse("Transform the value beforehand.", "it calls ST_Transform, whose projections a backend keeps"))
@@ -26,24 +31,11 @@ func (b *builder) vetKept() {
 		keepsOrDrops := func(e catalog.Expression) bool {
 			return keeps(e) || e.Null && slices.Contains(decimal(e.Calls), f.Asked)
 		}
-		foldsZone := func(e catalog.Expression) bool {
-			return slices.Contains(e.Folded, f.OID) && mayReadZone(&f)
-		}
 		for _, t := range b.Names.Types {
-			if slices.ContainsFunc(t.Rules, foldsZone) {
-				b.note(refuse("Write the result in its place.", "a domain's check calls function %s on constants, and a backend keeps the result for all time zones", f.Name))
-				break
-			}
 			if f.Coded && slices.ContainsFunc(t.Rules, keepsOrDrops) {
 				b.note(refuse("Write the function's expression in its place.", "a domain's check calls function %s, whose body a backend keeps", f.Name))
 				break
 			}
 		}
 	}
-}
-
-// mayReadZone reports whether f is immutable and built in, and still may, as age() and AT TIME ZONE do. No comparison does.
-func mayReadZone(f *catalog.Function) bool {
-	zoned := func(oid uint32) bool { return oid == timestamptzOID || oid == pgtype.TimetzOID }
-	return f.BuiltIn && f.Volatility == catalog.Immutable && slices.ContainsFunc(f.Types, zoned) && f.Types[0] != pgtype.BoolOID
 }
