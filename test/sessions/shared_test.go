@@ -44,6 +44,8 @@ func TestGuardedStatementEndsAsDirectly(t *testing.T) {
 		"a timeout in a block":           {sql: reads, messages: "Q BEGIN | Q TABLE keyless | Q SET LOCAL statement_timeout = 500 | B s 100000 | E | S", beside: locks},
 		"the client's savepoint":         {sql: reads, messages: "Q BEGIN | Q SELECT 2 | Q SAVEPOINT a | B s 13 | E | S | Q ROLLBACK TO a | B s 1 | E | S | Q COMMIT"},
 		"a change":                       {sql: reads, change: overload, messages: "B s@p 1 | Dp p | E p | Cp p | S"},
+		"a change under a new name":      {sql: reads, change: overload, messages: "P t " + reads + " | B t 1 | Dp | E | S | B t 1 | E | S"},
+		"and an error under it":          {sql: reads, change: overload, messages: "P t " + reads + " | B t 13 | E | S | B t 1 | E | S"},
 		"a change under a write":         {sql: writes, change: overload, messages: "B s 1 | E | S | Q SELECT count(*) FROM noted WHERE id > lastval() - 3"},
 		"a change in a block":            {sql: reads, change: overload, messages: "Q BEGIN | Q INSERT INTO keyless SELECT 1 | B s 1 | E | S | Q COMMIT | Q TABLE keyless"},
 		"and in a pipelined one":         {sql: reads, change: overload, messages: "P - SELECT 2 | B | E | P - BEGIN | B | E | B s 1 | E | S | Q COMMIT"},

@@ -48,7 +48,9 @@ func (l *Link) CheckAhead() int {
 	}
 	var draws []string
 	if l.Cleaning(true) == residue.ForgetDraws { // the backend is expected to be released, so it gives up what it can
-		l.Statements.ClosePlaced()
+		if !l.MayResend() { // or a second run would not find its statement
+			l.Statements.ClosePlaced()
+		}
 		if draws = l.Sequences.CheckArgs(l.Check.Drawn); draws != nil {
 			l.metrics.Probes.Sequences.Inc()
 		}

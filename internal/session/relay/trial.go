@@ -59,6 +59,9 @@ func (l *Line) Try(t Trial) {
 	l.trial = trial{Trial: t, state: trialQueued, sendAt: len(l.Send), opsAt: len(l.Ops.Pending()), sent: l.trial.sent}
 }
 
+// MayResend reports whether the queued messages have a trial, and so may be sent twice.
+func (l *Line) MayResend() bool { return l.trial.state != noTrial }
+
 // keepTrial comes just before the queued messages are written.
 func (l *Line) keepTrial() {
 	t := &l.trial
