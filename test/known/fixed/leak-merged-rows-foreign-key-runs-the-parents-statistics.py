@@ -4,7 +4,7 @@ Each trap is laid after the table has merged. Ordinary functions in the same pla
 Control: the function makes no setting.
 """
 
-from rig import CONTROL, main, same
+from rig import CONTROL, expect, main, same
 
 LIE = "true" if CONTROL else "set_config('work_mem', '4321', false) IS NOT NULL"
 SHARED = f"""CREATE FUNCTION lies(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN {LIE}; END$$;
@@ -39,7 +39,10 @@ def case(site):
 
     def play(endpoint, table):
         client, other = endpoint.wire(), endpoint.wire()
-        client.must(write(table))
+        reply = client.query(write(table))
+        if reply.code == "0A000" and endpoint is node:  # its backend was chosen before the trap was known, and has compiled the table's functions for others
+            reply = client.query(write(table))
+        expect(reply.ok, f"{table}: {reply}")
         answers = [c.must("SHOW work_mem") for c in (other, client)]
         client.close()
         other.close()
