@@ -12,6 +12,9 @@ func (n *node) reload() ([]string, error) {
 		return nil, nil
 	}
 	needRestart, err := n.reloadAlone(insist)
+	if len(needRestart) > 0 {
+		n.log.Warn("these changes need a restart", "settings", needRestart)
+	}
 	if err == nil {
 		n.lead(false)
 	}
@@ -36,9 +39,6 @@ func (n *node) reloadAlone(hear objection) ([]string, error) {
 	}
 	n.reloadOK.Set(1)
 	n.reloaded = time.Now()
-	if len(needRestart) > 0 {
-		n.log.Warn("these changes need a restart", "settings", needRestart)
-	}
 	n.log.Info("reloaded")
 	return needRestart, nil
 }

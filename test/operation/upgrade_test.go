@@ -316,3 +316,20 @@ func TestReloadReachesAProcessThatIsStarting(t *testing.T) {
 	s.AwaitLog(t, "msg=upgraded")
 	wantRows(t, console.MustQuery(t, "SHOW DISABLED"), "events")
 }
+
+func TestUpgradeAsksForNoRestartForWhatItHasApplied(t *testing.T) {
+	t.Parallel()
+	config := tempFile(t, "")
+	s := newSite(t, "--config", config)
+	old := s.proxied.Dial(t)
+	writeFile(t, config, "login-cache = '9s'")
+	s.upgrade(t)
+	s.AwaitLog(t, "msg=reloaded")
+	old.Close()
+	s.AwaitLog(t, "an older process has no clients left")
+	if log := s.Log(t); strings.Contains(log, "need a restart") || strings.Contains(log, "pause-timeout") {
+		t.Errorf("a false warning in:\n%s", log)
+	}
+	writeFile(t, config, "login-cache = '8s'")
+	s.hangUp(t, "need a restart")
+}
