@@ -67,3 +67,22 @@ Fifty roles on 26 places have the same trade, and also flushes of five rows, whi
 
 With 1,000 roles, 123 studies took 55 ms each, since each was its backend's first. So we had a role borrow another's plan at once while roles take turns ([patch](borrow-in-turns.patch)).
 It made 1,602 against 2,120 a second, and 6,522 against 6,767 with 50 roles. That is within this machine's noise, but no gain: a borrowed plan sends a statement for each row.
+
+## At full size: the pool's lock
+
+We had blamed the server, from runs on four cores. With eight for it and 96 backends, 1,000 roles made 4,000 requests a second and left it half idle, and the typical request took 29 ms.
+Each lease and each release planned for all who waited, under the pool's lock: 28% of the node's CPU, or 130 µs a request. Now that happens every 4 ms while the logins outnumber the backends, and a login's own idle backend is given in between.
+
+Another 32-core machine, a quiet one; `tenancy many-roles` for 5 s after 3, with the variants in turns. Every audit was clean. PgBouncer was not run there.
+
+| 1,000 roles, 2,000 clients | Thousand a second | p99, s | µs of the server, and the node |
+|---|---|---|---|
+| Before | 7.0, 8.0, 8.6 | 7.5, 7.0, 6.6 | 688 to 833; 393 to 483 |
+| **A search every 4 ms** | 9.2, 10.3, 10.3 | 6.6, 6.2, 6.2 | 688 to 773; 374 to 411 |
+| That, and the shortest turn lasts 400 ms, not 100 ([patch](longer-turns.patch)) | 11.7, 11.6, 11.8 | 6.8, 6.7, 6.8 | 578 to 598; 374 to 391 |
+| That, and 16 logins at once at most | 11.6, 11.5, 11.4 | 6.7, 6.7, 6.8 | 596 to 605; 379 to 385 |
+
+With 250 roles the search gave 12.6 and 11.1 against 10.9. With 50 it gave 59 against 66, in one run each, so it applies only where a login cannot have even one backend.
+Longer turns gain a sixth, but bound the turns at 65 a second on 32 backends. By arithmetic 2,000 roles would then outlast `backend-wait`, so they were left out.
+
+**The limit** is now the server, which is 89% busy. To serve 1,000 roles every 6 s takes 170 turns a second. At 12 to 19 ms each that is two or three of its cores, before a request has run.

@@ -43,6 +43,7 @@ type Ledger struct {
 	yieldedUntil time.Time
 	rebalanced   time.Time // see planMove
 	rotating     time.Time // until then; see Rotates
+	searched     time.Time // when a Turn last planned for all, in vain; see skipsSearch
 	flushed      time.Time // when a flush last gave its backend back
 	backlogTill  time.Time // see noteFlushed
 	tried        time.Time // when a trial last evicted a backend

@@ -52,6 +52,9 @@ func (l *Ledger) next(now time.Time) (next *Request, chosen move) {
 			}
 		}
 	}
+	if next == nil && !l.skipsSearch(now) {
+		l.searched = now
+	}
 	if chosen.step == open && chosen.victim != nil && next.queue.kind == backend.General {
 		if r := l.owed(chosen.victim, now); r != nil {
 			return r, move{step: reuse, victim: chosen.victim}

@@ -24,6 +24,9 @@ const (
 	// rotatesFor outlasts a moment in which nobody waits.
 	rotatesFor = 5 * time.Second
 
+	// searchEvery is how often all who wait for a turn are planned for. That holds the pool's lock for longer than a statement takes.
+	searchEvery = 4 * time.Millisecond
+
 	// For each such time that a request has waited, as many turns more may begin at once.
 	hurryAfter = 3 * time.Second
 )
@@ -55,8 +58,19 @@ func (l *Ledger) repays(s *Slot, waited time.Duration, now time.Time) bool {
 	return l.Rotates() && (reads || s.kind.ServesClients() && idle < inUseFor && now.Sub(s.warmed) < turn)
 }
 
+// outnumbered reports whether logins take turns, and cannot even have one backend each.
+func (l *Ledger) outnumbered() bool { return l.Rotates() && l.budget.logins > l.budget.forClients() }
+
+// skipsSearch reports whether a Turn gives clients only the backends that their logins have. A later one, at the latest the next Tick's, opens others.
+func (l *Ledger) skipsSearch(now time.Time) bool {
+	return l.outnumbered() && now.Sub(l.searched) < searchEvery
+}
+
 // awaitsTurn returns a quick test of whether a request can only wait. Hundreds do, and planning for each would cost every lease a millisecond.
 func (l *Ledger) awaitsTurn(now time.Time) func(*Request) bool {
+	if l.skipsSearch(now) {
+		return func(r *Request) bool { return r.queue.kind.ServesClients() && l.choose(r) == nil }
+	}
 	if !l.Rotates() || len(l.slots) < l.budget.places() || l.full.refusal != nil {
 		return nil
 	}
@@ -76,5 +90,5 @@ const fewClients = 4
 
 // Unmerged reports whether a login's inserts should pass through, since a study and a backend for flushes would cost more than its turn gains.
 func (l *Ledger) Unmerged(g *Group) bool {
-	return l.Rotates() && g.clients.Count() < fewClients && l.budget.logins > l.budget.forClients()
+	return l.outnumbered() && g.clients.Count() < fewClients
 }

@@ -46,3 +46,18 @@ func TestBackendInUseStaysUntilItHasRepaidItsLogin(t *testing.T) {
 	}
 	c.expect(t, late, r, open)
 }
+
+func TestSearchForTurnsPausesButOwnBackendsAreGivenAtOnce(t *testing.T) {
+	c := rotatingScene(24)
+	c.budget.logins = 100
+	r, now := c.asks(c.queue("shop", "late", Session), start), start.Add(time.Second)
+	c.budget.evicting[Session] = c.budget.size
+	c.expect(t, now, nil, stay)
+	c.budget.evicting[Session] = 0
+	c.expect(t, now.Add(searchEvery/2), nil, stay)
+
+	own := c.asks(c.queue("shop", "3", Session), now)
+	c.expect(t, now.Add(searchEvery/2), own, reuse)
+	c.dequeue(own)
+	c.expect(t, now.Add(searchEvery), r, open)
+}
