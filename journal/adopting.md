@@ -40,3 +40,35 @@ None was misread. White space around a password is refused with a hint, and not 
 
 Three nodes of `66b5a6c3` each served GORM and 20 pgbench clients, and were upgraded as the manual says. One was then upgraded again. No client had an error, and the table had exactly the 23,976 rows that were confirmed.
 `SHOW SLOW` only warned of the old process, and an older process's exemplars reached `/metrics`. This was one run, by a model that had read the code.
+
+## From the README alone
+
+A model that had read neither the code nor this journal went from the README to a program running through three nodes, in a clean clone, on three busy cores with PostgreSQL 18.6 and SCRAM. No speed was judged.
+The program had GORM 1.31 and River 0.53, with 72 writers and a listener on each node. It counted each confirmed row, each error and each error in River's log.
+
+| Step | What it showed |
+|---|---|
+| `make demo`, the README's commands, and getting started | All worked as written |
+| The program through three nodes | No error. 9,489 users, orders and jobs were confirmed, stored and worked. `SHOW SHAPES` named GORM's default transaction as the reason why orders did not merge |
+| The look-up function, host rules, TLS with channel binding, a Unix socket, a certificate, a mapped role, a viewer, passwords from a folder and a command | Each did as security.md says. A client outlasted a rotation and the end of all its role's backends |
+| Three upstreams, `pg_basebackup` through a node, a switchover in `PAUSE ALL NODES`, a start beside a dead host, `USE` | Likewise. The switchover failed none of 4,088 inserts |
+| An upgrade of three nodes from `66b5a6c3`, with TLS, under that load | No error, and exactly the 12,156 rows of each kind that were confirmed |
+| The same, adding `upstream-fenced` with the `UPGRADE`, as the changelog told users of Patroni to | **92 errors,** since 0.3.1 cannot read the key and ends its clients. The counts were right |
+| The same, adding it afterwards, and then going back to 0.3.1 | Only `FINISH UPGRADE` showed, as four lines of River's listeners, which connected again. 20,046 rows of each kind |
+
+### What was wrong
+
+| Fault | Now |
+|---|---|
+| The changelog's step for `upstream-fenced` ended every client | It has numbered steps, and new settings come last |
+| With no Git tag, the binary was `(devel)` or a bare commit, and the packages 0.0.0 | One constant names the release. A test holds the changelog and the chart to it |
+| `check --nodes 3` beside three running nodes gave each 7 backends, where they had 29. It took their backends for direct clients, and the changelog says to run it just then | It reads what the nodes show each other |
+| `SHOW SLOW` listed a `CREATE TABLE` among the merged requests | A statement that is turned away does not count |
+| `advise` gave a range with no warning when it could read none of the statements | It says so, from half of the work on |
+| After an upgrade the older process logged that the new settings need a restart, and that it had ended transactions for `pause-timeout` | Neither was true, and both are gone |
+| The manual's way to spread clients, `load_balance_hosts`, fails pgx's login | It says whose keyword that is |
+| The example of host rules gave the console to a superuser, whom the example of a look-up keeps out | It names the proxy's role |
+| No page showed a second node, TLS, a certificate, or how to take GORM and TypeORM out of their transactions | Each has an example, which was run |
+
+These stay. While an older process runs, `SHOW SLOW` and `SHOW COSTS` warn that 0.3.1 lacks them. That process also keeps its idle backends for a while, so the new one's clients waited for theirs.
+Not run: systemd, the image, Kubernetes, the RPM package, Arm, Grafana, Patroni and a managed database.

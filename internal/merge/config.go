@@ -9,7 +9,7 @@ import (
 type Config struct {
 	ParkTimeout      time.Duration `name:"park-timeout" default:"30s" help:"Time that an insert may wait unsent before it is refused."`
 	FlushTimeout     time.Duration `name:"flush-timeout" default:"0s" help:"Time that the database gets to answer a flush, after which the outcome of its rows is uncertain. With 0, clients wait for the true outcome for as long as the connection lives, as they would directly."`
-	MaxHold          time.Duration `name:"max-hold" default:"1s" help:"Wait in the node from which a write whose time may decide a conflict is always refused with 40001. A hundredth of it counts as no wait. More refuses fewer such writes, and lets more be skipped."`
+	MaxHold          time.Duration `name:"max-hold" default:"1s" help:"Time that a write may wait in the node if its now() may decide a conflict, before it is refused with 40001. In a pause or stall a hundredth of it is enough. With more, fewer such writes are refused, and more can be skipped."`
 	MaxForms         int           `name:"max-insert-forms" default:"10000" help:"Most forms of INSERT whose plans are kept. Those that are least recently used, or unused for five minutes, may be planned again when they return."`
 	ShareTransaction []string      `name:"share-transaction" placeholder:"NAME" help:"Tables and functions, as name or schema.name, whose writes merge although they store or return the transaction's ID, or cannot be given a time of their own. The rows of a flush then share those. Such a function may also read tables."`
 	// ShareLSN saves the server CPU, but makes some readers of a logical slot lose rows. See journal/copy-and-logical-decoding.md.

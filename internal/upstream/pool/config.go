@@ -15,13 +15,13 @@ type Config struct {
 	MaxBackends      int           `name:"max-backends" reload:"" help:"Most connections that this node holds to PostgreSQL, of all kinds together. Without it, or at 0, the nodes share what the server has free, up to 100 each."`
 	DatabaseBackends int           `name:"max-database-backends" reload:"" help:"Most connections on which this node runs the statements of any one database. Without it, or at 0, only max-backends limits them."`
 	RoleBackends     int           `name:"max-role-backends" reload:"" help:"The same for any one role, in all databases together."`
-	BusyBackends     int           `name:"busy-backends" default:"16" reload:"" help:"Brief transactions that a node always runs at once. From twice as many, it runs only as many as the server gains from. To always run as many as there are backends, give max-backends or more."`
+	BusyBackends     int           `name:"busy-backends" default:"16" reload:"" help:"Short transactions that a node always runs at once. If twice as many want to run, it finds by trial how many the server gains from. To turn that off, give max-backends or more."`
 	Wait             time.Duration `name:"backend-wait" default:"30s" reload:"" help:"Time that a statement waits for a backend or a pin before it is refused."`
 	PauseTimeout     time.Duration `name:"pause-timeout" default:"5s" reload:"" help:"Time that PAUSE waits for open statements and transactions before it ends their clients. At 0 it waits without limit."`
 	OrphanWait       time.Duration `name:"orphan-wait" default:"1.5s" help:"Time after its start during which a node lets PAUSE wait for the server to end the statements of a killed predecessor. Lower it only for a node that has none."`
 	IdleTimeout      time.Duration `name:"backend-idle" default:"1m" reload:"" help:"Time after which a spare idle backend is closed."`
 	Affinity         bool          `name:"backend-affinity" default:"true" reload:"" help:"Give a client the backend that it had last, if that is idle. Turn it off to test an application with clients that change backends all the time."`
-	LoginCache       time.Duration `name:"login-cache" default:"5s" help:"How long a trial login is remembered, while nothing that the database tests is seen to change. Every six nodes add twice as much."`
+	LoginCache       time.Duration `name:"login-cache" default:"5s" help:"How long the database's acceptance of a login counts for further clients like it, unless a change is seen. Every six nodes add twice this time."`
 }
 
 // DefaultConfig returns the default settings.
