@@ -18,7 +18,7 @@ Now `doubtOf` ends every client that has had an answer, unless something speaks 
 | **A number in the statistics** | Chosen for a clean restart, since only that keeps them. Any role can raise a catalog's count of scans, so nodes raise one until it spells the run's start. It writes nothing, and costs about 10 ms once |
 | **A standby was seen to keep pace, or has a slot of the primary's** | Chosen for a promotion. Before, any standby on the first timeline was taken to have followed |
 
-The number needs two counts. With one, the first node to reach the new run would overwrite it before the others had looked. It is derived from the run, so no node has to remember it.
+The number needs two counts, and [has three](riding-out-failures.md#two-restarts-in-a-row). With one, the first node to reach the new run would overwrite it before the others had looked. It is derived from the run, so no node has to remember it.
 
 One wrong guess: that this covered all ordinary procedures. A switchover by `PAUSE` and `RELOAD` goes to a standby that was never listed and may have no slot, and an old case failed.
 There the successor's log must end where the primary's did, but for the shutdown's checkpoint. That is weaker than a seal, so it counts only in a pause.
@@ -89,7 +89,20 @@ The campaign's stricter judge found two needless endings: a unit's result had dr
 A server that recovers from that keeps its start time, so the node took it for the same run and ended nobody. Yet it loses the commits that were only in memory, and a reader outlived one.
 Each login already read where the last recovery had ended. When that rises, clients are now judged as at a failover, with the log shared up to there. A flush's commit was on the disk, so its clients stay.
 
+## A seal that hides a commit
+
+A lone server with `track_commit_timestamp` has no bookmarks. Its seal is `pg_last_committed_xact()`, which was taken for the log's last commit. But a commit enters the log first and that record second, so two can swap places.
+If the hidden one is asynchronous and a crash loses it, its reader stayed. I could not provoke the swap, so `wrong-client-outlives-a-commit-that-the-seal-hides` has a link give the checks the earlier answer. It showed the bug at the first try.
+
+| Option | Outcome |
+|---|---|
+| Demand the whole log | It ends idle clients beside any open transaction. It stays the rule for a client that has drawn from a sequence |
+| Demand the log as it was when the seal was first read | Written, and dropped before it ran: it ends them if that transaction began in the same half second, as in `TestPrimaryRestart` |
+| A digest of each half second's commits | Rejected on paper. Every node would pay for every commit, at all times |
+| **Ask the recovered server about each transaction that ended since the last check whose whole log it has** | Chosen. It costs one query after a crash. Each must have committed before the new start |
+
+A rollback looks like a lost commit, so it ends the clients that were answered since that check. A direct connection would have ended anyway.
+
 ## What is left
 
-A lone server with `track_commit_timestamp` has no bookmarks, and its seal still counts with the flushed log. Demanding the whole log ended idle clients beside any open transaction, so that is asked only for a client that has drawn from a sequence.
-The seal takes `pg_last_committed_xact()` for the log's last commit. Two commits can swap those places within microseconds. But the later one must also be asynchronous, the server's last, and in memory from before a health check until the crash.
+A server whose log is long enough is still believed on its seal alone. So a copy passes if it was cut exactly between two swapped commits, the primary never committed again, and the copy was run elsewhere until its log had passed the primary's, and was then started in its place.

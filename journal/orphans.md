@@ -21,7 +21,7 @@ None of these was built anew.
 
 ## What was built
 
-An orphan never waits for its client, since it would read the end of its socket and leave. So a session that was at work at the node's first look stays a suspect until it is seen to rest.
+An orphan never waits for its client, since it would read the end of its socket and leave. So a session that was at work at the node's first look stays a suspect until it is seen [outside a transaction](#late-packets).
 `PAUSE` waits for suspects, and after `pause-timeout` fails with 55000 and their process IDs. It ends none, since they may be strangers.
 
 A role with `pg_read_all_stats` reads the state. Any other role still sees transactions in `pg_locks`: a session rests if three looks in a row find it in none.
@@ -42,7 +42,7 @@ Any other end makes the rest suspect anew. They call the roll twice a second, so
 | The direct client | Superuser as the proxy's role | An ordinary role |
 |---|---|---|
 | None | 1.6 s | 1.6 s |
-| An idle transaction | 1.7 s | 55000 |
+| An idle transaction | 1.7 s, and now 55000 | 55000 |
 | 32 of pgbench without a pause, on two branches | 2.2 s | 55000 |
 | One long statement | 55000 | 55000 |
 
@@ -58,7 +58,19 @@ A model that read this found that an orphan *can* wait for its client: when the 
 The usual reason is a loss, after which the dead process's kernel resends them for up to minutes. Backends' sockets now have `SO_LINGER` at 0, so that a kill drops whatever is unacknowledged and resets the connection.
 `wrong-killed-nodes-kernel-resends-a-commit-in-a-pause` drops real packets, and shows that.
 
-What is left is a balancer or a network that itself holds the packets for longer than `orphan-wait`. A killed direct client's commit is stored then too. To wait for it, or to refuse, a new node must tell that backend from an idle direct client's.
+A balancer or a network can also hold the packets itself, for longer than `orphan-wait`. Two marks of that cost a client nothing, and a pause now waits for both, and then fails with 55000:
+
+| Mark | Covers | Price |
+|---|---|---|
+| A transaction that has been open since the node's first look | A late `COMMIT`, or any later statement of a transaction | A stranger's idle transaction of that age fails `PAUSE` under every role, and not only under an ordinary one |
+| A node that the server still shows, but that has run no check since half a second after this one's start | Whatever comes on any link, if the path holds them all, or the machine is frozen or gone | Beside other nodes, a `PAUSE` in a node's first 1.5 s waits until then. One that was frozen before it fails it |
+
+When such a node leaves, its other links' packets are arriving too. So the suspects are drawn anew 1.5 s later.
+
+## What stays
+
+One link is held, its backend is outside a transaction, and the end of the node's own link gets through. `wrong-late-packets-on-one-idle-link-commit-in-a-pause` puts a direct client under the same fault, and its row is stored too,
+although it was dead and the server showed it as idle. To wait for that backend, or to refuse, a new node must tell it from an idle direct client's.
 The server shows an ordinary role only a session's process ID, role, database, `application_name` and locks, and the mark must outlive the process that made it.
 
 | Mark | Why not |

@@ -105,6 +105,19 @@ With that, the same two seeds had 20 and 64 refusals with 53000, where they had 
 One of those runs ended 80 clients with 57P01. A second shutdown came 31 ms after a node had taken the restarted server. Most likely no check had sealed that run yet, so nothing showed that its end was clean.
 That then failed a test in CI, once plans outlived a restart and clients were answered sooner. A node now seals a restarted server before it uses it. Two tests of restarts in a row failed 4 of 40 runs before, and none after.
 
+## Two restarts in a row
+
+That was not all. I restarted a server cleanly two or three times, 0 to 200 ms after it took logins, under three nodes with an idle client each.
+
+| Build | Rounds that ended a client |
+|---|---|
+| Before | 7 of 30 |
+| A node does not take a run whose sealing the next shutdown has cut short, and waits for another node's | 8 of 40 |
+| And a third count keeps one more seal | 0 of 40 |
+
+So my guess, the cut, was at most the rarer cause. A node that had missed the short run came to the third with the first one's seal, which a quicker node had just overwritten. A seal now has half as many values again, so that a stranger's chance of matching one is the same.
+A node that misses two runs which others have sealed still ends its clients, as a direct connection's restart does.
+
 ## An independent campaign with default settings
 
 A campaign that shares no code with the project had only run with `upstream-fenced` and commit timestamps. Without them I ran six seeds on PostgreSQL 15 and 18, about 290,000 attempts, with an operator who answers a node's request for `USE` after 2 s.

@@ -1,12 +1,16 @@
 package gate
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
-func TestOrphansAreSuspectedUntilSeenToWaitForAClient(t *testing.T) {
+func TestOrphansAreSuspectedUntilSeenOutsideATransaction(t *testing.T) {
 	var (
 		working  = sighting{pid: "7", works: true}
-		outside  = sighting{pid: "7"}                           // of a hidden role, and in no transaction
-		resting  = sighting{pid: "7", rests: true, works: true} // in a transaction
+		outside  = sighting{pid: "7"} // of a hidden role, and in no transaction
+		silent   = sighting{pid: "7", idle: true, rests: true, silent: true}
+		stranger = sighting{pid: "8", idle: true, rests: true}
 		idle     = sighting{pid: "7", idle: true, rests: true}
 		newcomer = sighting{pid: "8", works: true}
 	)
@@ -16,14 +20,18 @@ func TestOrphansAreSuspectedUntilSeenToWaitForAClient(t *testing.T) {
 	}{
 		"a long statement":                {[]sighting{working, working, working, working}, true},
 		"a procedure between two commits": {[]sighting{working, outside, outside, working, outside}, true},
-		"an idle transaction":             {[]sighting{resting}, false},
+		"a node that is not heard":        {[]sighting{silent, silent, silent, silent}, true},
+		"one that is heard again":         {[]sighting{silent, idle}, false},
+		"one that has just left":          {[]sighting{silent, stranger, stranger}, true},
+		"a statement that it has left":    {[]sighting{silent, stranger, stranger, newcomer, newcomer}, true},
+		"one that has left none":          {[]sighting{silent, stranger, stranger, stranger}, false},
 		"a hidden role's idle session":    {[]sighting{outside, outside, outside}, false},
 		"a client that has rested once":   {[]sighting{working, idle, working}, false},
 		"a statement that began later":    {[]sighting{working, newcomer}, false},
 	} {
 		o := SuspectOrphans(OrphanLife)
-		for _, seen := range c.looks {
-			o.narrow([]sighting{seen}, false)
+		for i, seen := range c.looks {
+			o.narrow([]sighting{seen}, false, time.Unix(int64(i), 0))
 		}
 		if o.MayCommit(true) != c.left {
 			t.Errorf("%s: may commit is not %v", name, c.left)

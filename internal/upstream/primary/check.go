@@ -39,7 +39,7 @@ func (u *Upstream) Check(ctx context.Context, c *backend.Conn) (loaded string, e
 	}
 	if c.ReadCommitNews(ctx); !u.Config().Standby {
 		u.confirmProgress()
-		u.sealRun(ctx, c)
+		_, _ = u.sealRun(ctx, c) // a lost backend fails the next check
 		u.testify(ctx, c)
 		u.listen(ctx, c)
 	}

@@ -31,6 +31,8 @@ func TestClientsStayOnlyOnEvidence(t *testing.T) {
 		"a copy that is ahead":              {next: crashed(seals{scans: scanSeal{0, sealOf("another")}}), since: always},
 		"a crash with commit times":         {next: crashed(seals{commits: []commitSeal{first, second}}), since: latest},
 		"a snapshot of a second before":     {next: crashed(seals{commits: []commitSeal{first}}), since: preceding},
+		"a seal ahead of a lost commit":     {next: server("a", 1, 190, -time.Second, seals{commits: []commitSeal{first, second}}), since: preceding},
+		"one ahead of an open transaction":  {next: server("a", 1, 190, -time.Second, seals{commits: []commitSeal{second}, snapshot: "21:21:"}), since: latest},
 		"a crash, as far as a standby had":  {next: rejoined, since: preceding, shared: 150},
 		"a promoted stranger":               {seen: Sighting{Standby: true}, next: promoted(900), since: always},
 		"a standby":                         {follower, promoted(200), latest, 200},
@@ -43,7 +45,7 @@ func TestClientsStayOnlyOnEvidence(t *testing.T) {
 		"one with another slot":             {Sighting{Slot: "slot_c"}, promoted(200), always, 0},
 		"a newer one with that slot":        {Sighting{Standby: true, Slot: "slot_b"}, server("b", 2, 200, -time.Second, seals{}), always, 0},
 	} {
-		h := &history{of: old, senders: fed, milestones: []milestone{{100, 11, preceding, first, 100, true}, {200, 21, latest, second, 190, true}}}
+		h := &history{of: old, senders: fed, milestones: []milestone{{100, 11, preceding, first, "11:11:", true}, {200, 21, latest, second, "21:21:", true}}}
 		if got := h.doubtOf(Progress{Alive: alive}, one.seen, one.next); got.since != one.since || got.shared.LSN != one.shared {
 			t.Errorf("%s: %+v, want moment %d and %d of the log", name, got, one.since, one.shared)
 		}
@@ -82,8 +84,8 @@ func TestClientIsEndedUnlessTheSuccessorHasAllThatItWasTold(t *testing.T) {
 
 func TestSealAloneKeepsNoClientThatHasDrawn(t *testing.T) {
 	seal := commitSeal{"10", "1000"}
-	h := &history{milestones: []milestone{{lsn: 200, flushed: 100, before: 8, seal: seal}}}
-	d := h.doubtOf(Progress{}, Sighting{}, answer{Report: Report{Resumed: Resumption{Position: Position{LSN: 100}}}, seals: seals{commits: []commitSeal{seal}}})
+	h := &history{milestones: []milestone{{lsn: 200, snapshot: "11:11:", before: 8, seal: seal}}}
+	d := h.doubtOf(Progress{}, Sighting{}, answer{Report: Report{Resumed: Resumption{Position: Position{LSN: 100}}}, seals: seals{commits: []commitSeal{seal}, snapshot: "11:11:"}})
 	var told Told
 	if told.UpTo(backend.Bookmark{}, 7); d.Covers(&told) {
 		t.Error("a reader is ended for what an open transaction has logged")
@@ -105,22 +107,25 @@ func TestOnlyAQuietServersLogMayGrowUnneeded(t *testing.T) {
 	} {
 		var h history
 		one.first.lsn, one.second.lsn = 100, 200
-		h.pass(one.first, 100)
-		if h.pass(one.second, 100); h.latest().lsn != one.needs {
+		h.pass(one.first)
+		if h.pass(one.second); h.latest().lsn != one.needs {
 			t.Errorf("%s: %+v", name, h.milestones)
 		}
 	}
 }
 
-func TestSealOutlastsTheNextRunsOwn(t *testing.T) {
+func TestSealOutlastsThoseOfTheNextTwoRuns(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		s, last := scanSeal{rapid.Uint64Range(0, 1e6).Draw(t, "a"), rapid.Uint64Range(0, 1e6).Draw(t, "b")}, ""
-		for _, run := range rapid.SliceOf(rapid.StringN(1, 9, -1)).Draw(t, "runs") {
+		s := scanSeal(rapid.SliceOfN(rapid.Uint64Range(0, 1e6), 3, 3).Draw(t, "counts"))
+		runs := rapid.SliceOf(rapid.StringN(1, 9, -1)).Draw(t, "runs")
+		for i, run := range runs {
 			index, scans := s.toSpell(run)
-			if s[index] += scans; !s.spells(run) || last != "" && !s.spells(last) {
-				t.Fatalf("%v does not spell both %q and %q", s, last, run)
+			s[index] += scans
+			for _, recent := range runs[max(0, i-2) : i+1] {
+				if !s.spells(recent) {
+					t.Fatalf("%v does not spell %q after %q", s, recent, run)
+				}
 			}
-			last = run
 		}
 	})
 }

@@ -24,7 +24,7 @@ type milestone struct {
 	lsn, horizon uint64
 	before       Moment
 	seal         commitSeal
-	flushed      uint64 // how much of that log was on the disk
+	snapshot     string // which transactions had ended
 	quiet        bool   // no transaction that has written was open
 }
 
@@ -170,10 +170,10 @@ func (h *history) sharedWith(p Progress, seen Sighting, next answer) Heritage {
 func (h *history) doubtOf(p Progress, seen Sighting, next answer) Doubt {
 	d := Doubt{since: always, drawsSince: always, shared: h.sharedWith(p, seen, next), commits: next.commits}
 	for _, m := range h.milestones {
-		sealed := m.flushed <= next.Resumed.LSN && slices.Contains(next.seals.commits, m.seal)
+		sealed := slices.Contains(next.seals.commits, m.seal)
 		if d.shared.has(m.lsn, m.horizon) || sealed && m.lsn <= next.Resumed.LSN {
 			d.since, d.drawsSince = m.before, m.before
-		} else if sealed {
+		} else if sealed && m.snapshot == next.seals.snapshot {
 			d.since = m.before
 		}
 	}
@@ -204,28 +204,17 @@ func (h *history) latest() (m milestone) {
 	return m
 }
 
-// lastSeals returns those of the latest milestones that differ in that.
-func (h *history) lastSeals() (seals []commitSeal) {
-	for _, m := range slices.Backward(h.milestones) {
-		if len(seals) < 2 && !slices.Contains(seals, m.seal) {
-			seals = append(seals, m.seal)
-		}
-	}
-	return seals
-}
-
 // mostMilestones outlast a minute or two in which a standby gets nothing.
 const mostMilestones = 256
 
-// pass takes what a check has read, and how much of the log was on the disk. While no transaction writes, what a successor needs does not grow.
-func (h *history) pass(m milestone, flushed uint64) {
+// pass takes what a check has read. While no transaction writes, what a successor needs does not grow.
+func (h *history) pass(m milestone) {
 	n, last := len(h.milestones), h.latest()
 	if n > 0 && last.quiet && m.quiet && last.horizon == m.horizon {
 		m.lsn, h.milestones = last.lsn, h.milestones[:n-1]
 	} else if n == mostMilestones {
 		h.milestones = slices.Delete(h.milestones, 1, 2)
 	}
-	m.flushed = min(m.lsn, flushed)
 	h.milestones = append(h.milestones, m)
 }
 
@@ -270,7 +259,7 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 		}
 		u.memory.Alive, h.received, h.senders = began, nil, senders
 		h.advance(&u.memory.Position, now, row[2] == "t" && row[3] != h.snapshot)
-		h.pass(milestone{lsn: end, horizon: c.Bookmark("", row[5]).Horizon, before: moment, seal: seal, quiet: row[2] == "t"}, now.LSN)
+		h.pass(milestone{lsn: end, horizon: c.Bookmark("", row[5]).Horizon, before: moment, seal: seal, snapshot: row[3], quiet: row[2] == "t"})
 		h.snapshot = row[3]
 	}
 	return q.err

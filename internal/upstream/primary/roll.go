@@ -212,7 +212,9 @@ func (r *roll) enter(ctx context.Context, was Memory, choice Choice, chosen answ
 		return nil
 	}
 	if seen = u.weigh(ctx, seen, &chosen); was.Started != "" && !u.Config().Standby {
-		r.sealAhead(ctx, chosen)
+		if err := r.sealAhead(ctx, chosen); err != nil {
+			return err
+		}
 	}
 	u.mu.Lock()
 	if !u.mayUse(chosen.Run) {

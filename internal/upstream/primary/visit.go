@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -110,7 +111,7 @@ func (u *Upstream) read(c *backend.Conn, a *answer, by caller) (err error) {
 	}
 	u.mu.Lock()
 	m, inUse, appointed := u.memory, u.uses(a.Run), u.appointed
-	sought := u.history.lastSeals()
+	milestones := slices.Clone(u.history.milestones)
 	u.mu.Unlock()
 	switch {
 	case unwanted != nil && u.Config().Standby:
@@ -140,7 +141,7 @@ func (u *Upstream) read(c *backend.Conn, a *answer, by caller) (err error) {
 	}
 	own := by.login.User == u.Own().User && by.login.Database == u.Own().Database
 	if a.State == Writable {
-		a.seals = q.readSeals(sought)
+		a.seals = q.readSeals(milestones, a.Resumed.LSN)
 		a.Witnessed = own && q.findWitness(u.Hosts())
 	}
 	// A client's role may just lack the right, so only the proxy's own login may accept a server that does not tell.

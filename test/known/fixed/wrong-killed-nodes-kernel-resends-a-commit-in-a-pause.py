@@ -1,5 +1,6 @@
 """A node's last packets are lost, and it is killed. Its backend is idle meanwhile, so the next node's PAUSE returns.
 Then the loss ends, the dead process's kernel sends them again, and a row is stored.
+PAUSE may fail while that backend lasts, if it names it.
 
 Control: the packets have no commit.
 """
@@ -32,12 +33,15 @@ def case(site):
     client.send(Query("ROLLBACK" if CONTROL else "COMMIT"))
     assert until(lambda: unacknowledged(near.getpeername()[1]), 60)
     node.process.kill(), node.process.wait()
-    paused = site.proxy(server, "--pause-timeout", "30s").wire(database="pgcarpool").query("PAUSE", timeout=60)
+    console = site.proxy(server, "--pause-timeout", "1s").wire(database="pgcarpool")
+    paused = console.query("PAUSE", timeout=60)
     near.setsockopt(socket.SOL_SOCKET, DETACH_FILTER, 0)
     near.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)  # as the server's own socket has it
     near.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
     assert until(lambda: not server.sql(f"SELECT FROM pg_stat_activity WHERE pid = {pid}"), 120)
-    expect(paused.ok and not server.sql("TABLE t"), f"PAUSE gave {paused}, and then the table had {server.sql('TABLE t')}")
+    expect(not server.sql("TABLE t"), f"PAUSE gave {paused}, and then a row was stored")
+    expect(paused.ok or paused.code == "55000" and pid in paused.errors[0]["H"], f"PAUSE gave {paused}")
+    expect(until(lambda: console.query("PAUSE", timeout=60).ok, 60), "PAUSE still fails after the backend has ended")
 
 
 main(case)

@@ -18,14 +18,14 @@ def case(site):
     clients = {"setting": node.wire(), "replication": node.wire(**{} if CONTROL else {"replication": "database"})}
     if not CONTROL:
         assert clients["setting"].query("SET client_connection_check_interval = '30s'").code in (None, "0A000")
-    holder.must("BEGIN; LOCK t IN SHARE MODE")
+    holder.must("SELECT pg_advisory_lock(1)")  # in no transaction, which the pause would wait for too
     for name, client in clients.items():
-        client.send(Query(f"INSERT INTO t SELECT '{name}' FROM generate_series(1, 1)"))
+        client.send(Query(f"INSERT INTO t SELECT '{name}' FROM pg_advisory_xact_lock_shared(1)"))
     until(lambda: server.value("SELECT count(*) FROM pg_locks WHERE NOT granted") == "2")
     time.sleep(1.5)
     node.process.kill(), node.process.wait()
     node.start().console("PAUSE")
-    holder.must("COMMIT")
+    holder.must("SELECT pg_advisory_unlock(1)")
     late = until(lambda: server.sql("TABLE t"), 2, 0.3)
     expect(not late, f"committed after PAUSE had returned: {server.sql('TABLE t')}")
 

@@ -24,15 +24,15 @@ def case(site):
                 clients[name] = node.wire(**startup)
             except Refused as refusal:
                 assert refusal.args[0].code == "0A000"
-    holder.must("BEGIN; LOCK t IN SHARE MODE")
+    holder.must("SELECT pg_advisory_lock(1)")  # in no transaction, which the pause would wait for too
     for name, client in clients.items():
-        client.send(Query(f"INSERT INTO t SELECT '{name}' FROM generate_series(1, 1)"))
+        client.send(Query(f"INSERT INTO t SELECT '{name}' FROM pg_advisory_xact_lock_shared(1)"))
     until(lambda: server.value("SELECT count(*) FROM pg_locks WHERE NOT granted") == str(len(clients)))
     time.sleep(1.5)
     node.process.kill(), node.process.wait()
     node.env["XDG_STATE_HOME"] = f"{site.dir}/empty"
     node.start().console("PAUSE")
-    holder.must("COMMIT")
+    holder.must("SELECT pg_advisory_unlock(1)")
     late = until(lambda: server.sql("TABLE t"), 2, 0.3)
     expect(not late, f"committed after PAUSE had returned: {server.sql('TABLE t')}")
 
