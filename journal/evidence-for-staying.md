@@ -105,4 +105,4 @@ A rollback looks like a lost commit, so it ends the clients that were answered s
 
 ## What is left
 
-A server whose log is long enough is still believed on its seal alone. So a copy passes if it was cut exactly between two swapped commits, the primary never committed again, and the copy was run elsewhere until its log had passed the primary's, and was then started in its place.
+A server whose log is long enough is still believed on its seal alone. So a copy passes if it was cut exactly between two swapped commits, the primary never committed again, and the copy was run elsewhere until its log had passed the primary's, and was then started in its place. That is far less likely than a stranger's match with a count of scans, which is one in 8,192.
