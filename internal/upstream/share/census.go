@@ -134,7 +134,8 @@ func (n *Node) TakeCensus(ctx context.Context, own *backend.Conn, pids []uint32)
 	if err != nil {
 		return Count{}, err
 	}
-	return Count{c.Alive, n.apply(&c)}, nil
+	n.noteServer(own.Generation, time.Now())
+	return Count{c.Alive, n.apply(&c, time.Now())}, nil
 }
 
 // ErrUncounted says that the node works on without a census.
@@ -154,8 +155,15 @@ func (n *Node) name(local netip.Addr, holds int) string {
 	return fmt.Sprintf(nodeFormat, id, instance, holds, n.claim.shown)
 }
 
+// noteServer takes the generation of the server on which a census was taken.
+func (n *Node) noteServer(generation uint64, now time.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.reunion.note(generation, n.Nodes(), n.claim.shown, now)
+}
+
 // apply returns Count.Next.
-func (n *Node) apply(c *census) time.Duration {
+func (n *Node) apply(c *census, now time.Time) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	others := c.others(n.instance)
@@ -168,7 +176,7 @@ func (n *Node) apply(c *census) time.Duration {
 		return censusInterval + spread
 	}
 	share, free := shareOf(c.Connections, len(c.Alive), others)
-	switch n.claim = n.claim.revised(min(share, free)); {
+	switch n.claim = n.claim.revised(min(share, free, n.reunion.most(n.Nodes(), now))); {
 	case n.claim.granted < n.claim.shown:
 		return 0
 	case free < share:

@@ -42,6 +42,7 @@ type Node struct {
 
 	config  Config
 	claim   claim
+	reunion reunion
 	part    int // of config.Backends, or 0 for the whole
 	parts   map[ledger.Scope]int
 	senders int // replication connections, which have no slots
