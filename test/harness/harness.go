@@ -22,6 +22,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"testing"
 	"time"
@@ -50,7 +51,10 @@ func atExit(step func() error) {
 
 // Main runs a package's tests, then removes the binary and the shared servers.
 // Every package that uses the harness calls it from TestMain.
-func Main(m *testing.M) { os.Exit(tearDown(m.Run())) }
+func Main(m *testing.M) {
+	debug.SetGCPercent(400) // a test's own heap is small, and nearly all garbage
+	os.Exit(tearDown(m.Run()))
+}
 
 // UnitMain is Main for a package that runs the proxy's code in the test's own
 // process. It also fails if a goroutine is left.

@@ -7,13 +7,16 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgxpool"
+
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 )
 
 // Postgres is a running server.
 type Postgres struct {
 	*localpg.Server
-	databases atomic.Int64 // how many NewDatabase and NewTwins have named
+	databases atomic.Int64  // how many NewDatabase and NewTwins have named
+	admins    *pgxpool.Pool // of a shared server; on any other, a test may count the backends
 }
 
 var (
@@ -61,8 +64,12 @@ func Shared(t testing.TB, install localpg.Install) *Postgres {
 		pg, err := startPostgres(localpg.Options{Install: install, Settings: map[string]string{
 			"fsync": "off", "full_page_writes": "off", "max_connections": "1000", "log_line_prefix": "%m [%p] %d ",
 		}})
-		if err == nil {
-			atExit(pg.Stop)
+		if err != nil {
+			return nil, err
+		}
+		atExit(pg.Stop)
+		if pg.admins, err = pgxpool.New(context.Background(), pg.Admin().With("pool_max_conns", "32").URL()); err == nil {
+			atExit(func() error { pg.admins.Close(); return nil })
 		}
 		return pg, err
 	}))
@@ -98,7 +105,9 @@ func (pg *Postgres) Admin() Target {
 func (pg *Postgres) NewDatabase(t testing.TB, setup ...string) Target {
 	t.Helper()
 	db := pg.copyDatabase(t, "template0")
-	db.Exec(t, setup...)
+	if len(setup) > 0 {
+		db.Exec(t, setup...)
+	}
 	return db
 }
 
@@ -115,12 +124,25 @@ func (pg *Postgres) copyDatabase(t testing.TB, template string) Target {
 	takeSlot(t)
 	db := pg.Admin()
 	db.Database = fmt.Sprintf("test_%05d", pg.databases.Add(1))
-	Must(t, pg.Exec(t.Context(), "CREATE DATABASE "+db.Database+" TEMPLATE "+template))
+	create := "CREATE DATABASE " + db.Database + " TEMPLATE " + template
+	if pg.admins != nil {
+		create += " STRATEGY FILE_COPY" // is cheaper, but forces checkpoints, which a shared server has all the time anyway
+	}
+	Must(t, pg.administer(t.Context(), create))
 	t.Cleanup(func() {
 		// Dropping only saves space, and the test may have stopped the server.
-		if err := pg.Exec(context.Background(), "DROP DATABASE "+db.Database+" WITH (FORCE)"); err != nil {
+		if err := pg.administer(context.Background(), "DROP DATABASE "+db.Database+" WITH (FORCE)"); err != nil {
 			t.Log("drop the test database:", err)
 		}
 	})
 	return db
+}
+
+// administer is Exec on a backend that has been used before, where the server is shared. A new one would cost more than the statement.
+func (pg *Postgres) administer(ctx context.Context, sql string) error {
+	if pg.admins == nil {
+		return pg.Exec(ctx, sql)
+	}
+	_, err := pg.admins.Exec(ctx, sql)
+	return err
 }

@@ -2,6 +2,7 @@ package merging
 
 import (
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -12,7 +13,13 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+// Most nodes here end before they have made 32 MB of garbage, and tests of memory force a collection first.
+func TestMain(m *testing.M) {
+	if err := os.Setenv("GOGC", "800"); err != nil {
+		panic(err)
+	}
+	harness.Main(m)
+}
 
 // stage is a database of its own behind a proxy of its own, so that the proxy's
 // counters speak of one test alone.
@@ -30,11 +37,10 @@ type stage struct {
 // With so few backends a shape has one flush at a time, so its rows stay together.
 var fewBackends = []string{"--max-backends", "8"}
 
-var rolesMu sync.Mutex // roles belong to the server, which stages share
+var rolesOnce sync.Map // *harness.Postgres to *sync.Once, since roles belong to the server, which stages share
 
 const (
-	createRoles = `DO $$ BEGIN IF to_regrole('writer') IS NULL THEN
-		CREATE ROLE writer LOGIN; CREATE ROLE other LOGIN; END IF; END $$`
+	createRoles = "CREATE ROLE writer LOGIN; CREATE ROLE other LOGIN"
 	// A sequence with a MAXVALUE too small to be recognised keeps its values.
 	markSequences = `DO $$ DECLARE s record; BEGIN
 		FOR s IN SELECT seqrelid::regclass AS name, row_number() OVER (ORDER BY seqrelid) - 1 AS n
@@ -49,10 +55,8 @@ func newStage(t *testing.T, pg *harness.Postgres, schema []string, proxyArgs ...
 		pg.Admin().Value(t, "SELECT count(*) FROM pg_collation WHERE collname = 'en-x-icu'") == "0" {
 		t.Skip("this server was built without ICU")
 	}
-	rolesMu.Lock()
-	err := pg.Exec(t.Context(), createRoles)
-	rolesMu.Unlock()
-	harness.Must(t, err)
+	once, _ := rolesOnce.LoadOrStore(pg, new(sync.Once))
+	once.(*sync.Once).Do(func() { harness.Must(t, pg.Exec(t.Context(), createRoles)) })
 	s := bareStage(t, pg.NewDatabase(t), proxyArgs...)
 	s.tables, s.watcher = &tables{admin: s.direct.Dial(t)}, s.direct.Dial(t)
 	for _, sql := range schema {

@@ -14,6 +14,9 @@ import (
 	"syscall"
 )
 
+// extraEnv names the variable that lists NAME=value pairs for the environment of servers. .ci/run sets it.
+const extraEnv = "PGCARPOOL_TEST_SERVER_ENV"
+
 // DataDir returns the server's data directory.
 func (s *Server) DataDir() string { return filepath.Join(s.dir, "data") }
 
@@ -93,6 +96,7 @@ func (s *Server) command(ctx context.Context, program string, args ...string) *e
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	cmd.Dir = s.dir
 	cmd.Env = []string{"LC_ALL=C", "TZ=UTC", "PATH=" + os.Getenv("PATH")} // none of the caller's PG* variables
+	cmd.Env = append(cmd.Env, strings.Fields(os.Getenv(extraEnv))...)
 	cmd.SysProcAttr = ChildAttr(syscall.SIGQUIT)
 	cmd.SysProcAttr.Credential = s.user
 	return cmd
