@@ -24,7 +24,7 @@ Two nodes, 7,000 clients, a round trip of 2 ms, `max_connections = 120` and no o
 
 The first run also met a busier host. After the change 99% of the rows were copied. 
 On separate machines three nodes then copied 69% of their rows. But sixteen drained a backlog at only 85,000 to 100,000 rows/s, in flushes of 250 rows that fought over pages. We had given each node four flights, and let a batch
-take whatever room a small flight had left, so small ones stayed small. Now all nodes together have about twelve, and a backlog waits for three quarters of such a flight's room. That has not been timed there.
+take whatever room a small flight had left, so small ones stayed small. Now all nodes together have about twelve, and a backlog waits for three quarters of such a flight's room. A hundred nodes [needed more](tickets-for-a-backlog.md).
 
 ## Claims in one round trip
 

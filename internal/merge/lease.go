@@ -41,6 +41,8 @@ type lease interface {
 	ParentIsLocked(s *flush.Shape, wait time.Duration) bool
 	ServerEndsStuckFlushes() bool
 	EndStuckFlushes() (ended int, waiting bool)
+	TakeTicket(of *flush.Tickets, now time.Duration) (claims int, soon bool)
+	ReturnTicket()
 	Lost() bool
 	// renewPath follows the choice of rows, since one may be of a client that has logged in during the lease.
 	renewPath(ctx context.Context) error

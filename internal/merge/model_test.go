@@ -35,6 +35,8 @@ type database struct {
 	upserts         bool          // a row's number is its key
 	children        bool          // a row's number is its parent
 	hot             *hotRow       // may be nil
+	backends        int           // of each node, unless that follows from their number
+	locks           *lockTable    // nil unless rows claim their numbers
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -171,8 +173,9 @@ func (d *database) readLoad(countWaits bool) (reading, error) {
 
 type modelLease struct {
 	*database
-	free chan struct{}
-	lost bool
+	free     chan struct{}
+	lost     bool
+	borrowed int
 }
 
 func (l *modelLease) Lost() bool { return l.lost }
@@ -197,6 +200,9 @@ var errModelLost = errors.New("backend lost")
 func (l *modelLease) Flush(job *flush.Job) flush.Result {
 	if l.lost {
 		l.mark("WRONG: a lost backend was used")
+	}
+	if l.locks != nil {
+		defer l.claim(job)()
 	}
 	rolledBack := func(err error, failure batch.Failure) flush.Result {
 		return flush.Result{Outcome: batch.Outcome{End: batch.RolledBack, Failure: failure}, Sent: len(job.Rows), Err: err}
@@ -353,6 +359,9 @@ func (d *database) plan(t *testing.T, c *Client) {
 	}}
 	if d.children {
 		v.plan.ParentSlots = []int{0}
+	}
+	if d.locks != nil {
+		v.plan.Guards, v.plan.Keys = plan.GuardKeys, [][]int{{0}}
 	}
 	if d.upserts {
 		v.plan.Conflict, v.plan.Keys = plan.DoUpdate, [][]int{{0}}

@@ -68,6 +68,14 @@ func (r *ration) add() {
 	r.flying++
 }
 
+// withdraw takes back a flight that has not begun after all.
+func (r *ration) withdraw() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.flying--
+	r.ease()
+}
+
 func (r *ration) count() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -179,7 +180,7 @@ func runLoad(t *testing.T, d *database, nodes, clients int, pause, length time.D
 		began     = time.Now()
 	)
 	for range nodes {
-		engines = append(engines, newNode(t, d, min(24, max(2, 416/nodes-2))))
+		engines = append(engines, newNode(t, d, cmp.Or(d.backends, min(24, max(2, 416/nodes-2)))))
 	}
 	for i := range clients {
 		wg.Go(func() {

@@ -28,6 +28,7 @@ type meter struct {
 	worked, sent float64 // means for a flush
 	least        float64 // of the server's times for a row, lately. A crowded server spares a short flush now and then.
 	leastOutside float64 // likewise of a flush's time in its commit and on the network
+	latest       float64 // the server's time for a row in the last flush
 	untried      int     // flushes in a row that were no larger than slow rows allow
 
 	// The rows that were lately taken, and the sum of the times that their clients need to come round again.
@@ -73,6 +74,7 @@ func (m *meter) record(r Report, now time.Duration) {
 	switch {
 	case r.TooLong:
 		m.worked, m.sent = r.Took.Seconds(), float64(r.Sent)
+		m.latest = m.worked / m.sent
 	case r.Sent == 1 && m.trip == 0: // a lone first row has timed a cold backend, which says nothing of what rows cost
 		m.trip = min(r.Took.Seconds(), leastStall)
 	case r.Sent > 0:
@@ -80,6 +82,7 @@ func (m *meter) record(r Report, now time.Duration) {
 		follow(&m.trip, min(r.Took.Seconds(), max(3*m.trip, leastStall)))
 		follow(&m.worked, r.Worked.Seconds())
 		follow(&m.sent, float64(r.Sent))
+		m.latest = r.Worked.Seconds() / float64(r.Sent)
 		if outside := (r.Took - r.Worked).Seconds(); m.leastOutside <= 0 || outside < m.leastOutside*leastRise {
 			m.leastOutside = outside
 		} else {
@@ -124,13 +127,16 @@ func (m *meter) safeRows() float64 {
 // slowCost is the time that a row counts for. It exceeds the row's own only if that is over slowRow.
 func (m *meter) slowCost() float64 { return m.least * m.least / (slowRow * m.Slow.Seconds()) }
 
+// isStretched reports whether flushes' times say more of the server's load than of their rows.
+func (m *meter) isStretched(s Server) bool { return s.Rationed || s.Delay > m.Slow/5 }
+
 // quickRows is the largest batch that the server gets through in longestWork.
 func (m *meter) quickRows(s Server, serial bool) float64 {
 	if m.worked == 0 {
 		return math.Inf(1)
 	}
 	perRow := m.worked / m.sent
-	if s.Rationed || s.Delay > m.Slow/5 || serial { // its flushes' time was spent waiting for others, and smaller batches would make more of those
+	if m.isStretched(s) || serial { // its flushes' time was spent waiting for others, and smaller batches would make more of those
 		return max(1, safeWork*m.Slow.Seconds()*(m.sent+minSafeRows)/m.worked)
 	}
 	if m.untried < trialAfter {

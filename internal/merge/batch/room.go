@@ -15,6 +15,10 @@ const (
 	leastWorking = 6
 	// Flights that are stuck hold up the others for no longer.
 	roomWait = time.Second
+	// One of many nodes borrows room if it has less than borrowingRoom, and lacks it for leastLack rows. Fewer would not repay two round trips.
+	borrowingRoom, leastLack = 512, 32
+	// At this Crowding, as many flushes wait for the disk as run.
+	readingCrowding = 0.7
 )
 
 // isBounded reports whether the queue keeps within Room.
@@ -44,6 +48,13 @@ func (q *Queue[R]) roomyRows() int {
 	}
 	most, least := q.backlogRows()
 	return max(least, min(q.Room-q.flying, most))
+}
+
+// LacksRoom reports whether the reserved flush should borrow some. Rows that are slow, or read from disk, need more flushes and not larger ones.
+func (q *Queue[R]) LacksRoom() bool {
+	return q.Server.Nodes > backlogFlights && q.Room < borrowingRoom && q.isBounded() &&
+		min(float64(len(q.entries)), q.safeRows(), q.singleRows()) >= float64(q.roomyRows()+leastLack) &&
+		(q.least < slowRow*q.Slow.Seconds() || q.isStretched(q.Server)) && q.Server.Crowding > readingCrowding
 }
 
 // Flying returns the number of rows in its flights.

@@ -53,3 +53,26 @@ func TestBacklogOfOneOfManyNodesGoesInLargeBatches(t *testing.T) {
 	}
 	t.Error("no batch has left")
 }
+
+func TestOnlyABacklogOfOneOfManyNodesBorrowsRoom(t *testing.T) {
+	const room = 128
+	for name, c := range map[string]struct {
+		alter   func(*Queue[int])
+		borrows bool
+	}{
+		"a backlog":         {func(*Queue[int]) {}, true},
+		"rows that fit":     {func(q *Queue[int]) { q.entries = q.entries[:room] }, false},
+		"few nodes":         {func(q *Queue[int]) { q.Server.Nodes, q.Room = 8, 2*room }, false},
+		"ample room":        {func(q *Queue[int]) { q.Room = borrowingRoom }, false},
+		"no claims":         {func(q *Queue[int]) { q.Room = 0 }, false},
+		"slow rows":         {func(q *Queue[int]) { q.least = 0.002 }, false},
+		"rows in a crowd":   {func(q *Queue[int]) { q.least, q.Server.Rationed = 0.002, true }, true},
+		"rows that fail":    {func(q *Queue[int]) { q.failed, q.tried = 20, 2000 }, false},
+		"indexes on a disk": {func(q *Queue[int]) { q.Server.Crowding = leastCrowding }, false},
+	} {
+		q := Queue[int]{Server: Server{Nodes: 100, Crowding: 1}, Room: room, entries: make([]Entry[int], 1000), meter: meter{Slow: 25 * time.Millisecond, least: 20e-6}}
+		if c.alter(&q); q.LacksRoom() != c.borrows {
+			t.Errorf("%s: borrows is %v", name, q.LacksRoom())
+		}
+	}
+}

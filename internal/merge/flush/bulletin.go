@@ -29,5 +29,8 @@ WHERE CASE WHEN pg_catalog.pg_advisory_unlock_all() IS NULL OR lasts IS NOT NULL
   ELSE pg_catalog.pg_try_advisory_lock(class, pg_catalog.floor(now OPERATOR(pg_catalog.+) LEAST((timeout OPERATOR(pg_catalog.*) 0.4) OPERATOR(pg_catalog.-) longest, 4)
     OPERATOR(pg_catalog.+) LEAST(timeout OPERATOR(pg_catalog.*) 0.2, 2))::pg_catalog.int4) END`}
 
+// ticketedLookStatement is that for a backend with a ticket, which it must keep. Its last bulletin went when it took that.
+var ticketedLookStatement = Statement{Params: lookStatement.Params, SQL: strings.Replace(sharedLookStatement.SQL, "pg_catalog.pg_advisory_unlock_all() IS NULL OR ", "", 1)}
+
 // NoteNodes takes the number of nodes that use the server.
 func (l *Lookout) NoteNodes(n int) { l.shares.Store(n >= sharesFrom) }

@@ -1,0 +1,92 @@
+package flush
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+)
+
+// A node's own part of the server's lock table must do even if all nodes' flushes are under way at once, as in a stall. For one of a
+// hundred nodes that is too few claims for a backlog. So a further part is common to all, and the server keeps it from being
+// overdrawn: it is divided among a few tickets, which are advisory locks. Nobody waits for one in the server, so a paused node
+// that has one only leaves fewer. See journal/tickets-for-a-backlog.md.
+
+const (
+	// ticketCount is enough flushes to keep eight cores at work, while the others wait for their commits.
+	ticketCount = "16"
+	ticketClass = "1885823860"
+	// Advisory locks are a database's own. So its tickets stand for a third of the slots that its connections do.
+	ticketClaimsSQL = `SELECT (pg_stat_get_db_numbackends(oid) * current_setting('max_locks_per_transaction')::int8 / 3 / $1::int8)::text
+FROM pg_database WHERE datname = current_database()`
+
+	// Counting the connections costs as much as a small flush.
+	recountTime = 10 * time.Second
+)
+
+var (
+	// It first drops what the backend's last ticket has left. Its taker also locks a name for the ticket and the second, by which
+	// others can tell that it is in use. If there is none, the second column says whether most have been taken this second or the last.
+	takeTicket = Statement{light: true, SQL: strings.NewReplacer("{class}", ticketClass, "{count}", ticketCount).Replace(`SELECT ticket,
+  CASE WHEN ticket IS NOT NULL THEN pg_catalog.pg_try_advisory_lock_shared(pg_catalog.int4pl({class}, ticket), now) ELSE (
+    SELECT pg_catalog.count(*) OPERATOR(pg_catalog.>) pg_catalog.int4div({count}, 2) FROM pg_catalog.generate_series(pg_catalog.int4pl({class}, 1), pg_catalog.int4pl({class}, {count})) AS name
+    WHERE NOT (pg_catalog.pg_try_advisory_xact_lock(name, now) AND pg_catalog.pg_try_advisory_xact_lock(name, pg_catalog.int4mi(now, 1)))) END
+FROM (SELECT (pg_catalog.date_part('epoch', pg_catalog.statement_timestamp()) OPERATOR(pg_catalog.-) 2e9)::pg_catalog.int4 AS now, (
+  SELECT ticket FROM (SELECT pg_catalog.generate_series(1, {count}) AS ticket FROM pg_catalog.pg_advisory_unlock_all() OFFSET 0) AS tickets
+  WHERE pg_catalog.pg_try_advisory_lock({class}, ticket) LIMIT 1) AS ticket OFFSET 0) AS taken`)}
+	returnTicket = Statement{light: true, SQL: "SELECT FROM pg_catalog.pg_advisory_unlock(" + ticketClass + ", $1)", Params: []uint32{pgtype.Int4OID}}
+)
+
+// Tickets is what those of a database are worth. It is safe for concurrent use.
+type Tickets struct {
+	claims atomic.Int64
+	till   atomic.Int64 // when to ask again
+}
+
+// TakeTicket returns how many claims the backend's flushes may make beyond its node's own, until ReturnTicket.
+// soon says that it has got none, but that they are changing hands. Otherwise their holders may be stuck, or paused.
+func (b *Backend) TakeTicket(of *Tickets, now time.Duration) (claims int, soon bool) {
+	if int64(now) >= of.till.Load() {
+		of.till.Store(int64(now + recountTime))
+		text, _ := b.Query(ticketClaimsSQL, ticketCount) // without an answer they are worth nothing
+		worth, _ := strconv.ParseInt(string(text), 10, 64)
+		of.claims.Store(worth)
+	}
+	if claims = int(of.claims.Load()); claims == 0 || b.lost {
+		return 0, false
+	}
+	var ticket []byte
+	p := &b.program
+	p.begin()
+	p.query(&takeTicket, step{onRow: func(p *program, _ *step) error {
+		if len(p.values) != 2 || len(p.values[1]) != 1 {
+			return errMismatch
+		}
+		ticket, soon = slices.Clone(p.values[0]), p.values[1][0] == 1
+		return nil
+	}})
+	if p.runHarmless() != nil {
+		if !b.lost { // as for a role without the right
+			of.claims.Store(0)
+		}
+		return 0, false
+	}
+	if b.ticket = ticket; ticket == nil {
+		return 0, soon
+	}
+	return claims, false
+}
+
+// ReturnTicket follows the end of those flushes. If it fails, the backend is Lost.
+func (b *Backend) ReturnTicket() {
+	if p := &b.program; b.ticket != nil && !b.lost {
+		p.begin()
+		if p.query(&returnTicket, step{}, b.ticket); p.runHarmless() != nil {
+			b.lost = true
+		}
+	}
+	b.ticket = nil
+}
