@@ -43,7 +43,6 @@ type Database interface {
 	Home() string
 	Vouches() bool
 	HasIdentRule(context.Context, backend.Login, backend.Replication) (bool, error)
-	Down() bool
 	LoginCache() time.Duration
 	LoginStretch() int
 	Trip() time.Duration

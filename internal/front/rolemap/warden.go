@@ -14,12 +14,15 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/recent"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // Pool is what a Warden needs of that.
 type Pool interface {
 	QueryOften(ctx context.Context, sql string, args ...string) ([][]string, error)
 	Expel(login backend.Login, clients []*pool.Told)
+	Down() bool
+	Patience(pool.Class) time.Duration
 }
 
 // Warden watches the clients that use another role's backends. The server sees only that role, so it would notice no
@@ -117,11 +120,32 @@ func (w *Warden) Vet(ctx context.Context, login backend.Login) error {
 	if w.mu.Unlock(); !watched {
 		return nil
 	}
-	_, err := w.rounds.GetSince(ctx, struct{}{}, time.Now())
+	limited, cancel := context.WithTimeout(ctx, w.pool.Patience(pool.Session))
+	defer cancel()
+	_, err := w.rounds.GetSince(limited, struct{}{}, time.Now())
+	if err != nil && ctx.Err() == nil {
+		return wire.Errorf("57P03", "the proxy could not check that this session's role still may use its backends; its log gives the cause")
+	}
 	return err
 }
 
+// round outwaits an outage, as a lease does. The pool takes a moment to notice one.
 func (w *Warden) round(struct{}) (_ struct{}, err error) {
+	began := time.Now()
+	for down := began; ; time.Sleep(primary.RecoveryInterval) {
+		if err = w.look(); err == nil {
+			return struct{}{}, nil
+		} else if w.pool.Down() {
+			down = time.Now()
+		}
+		if time.Since(began) > w.pool.Patience(pool.Session) || time.Since(down) > 2*primary.CheckInterval {
+			w.log.Warn("cannot check the roles of role-map", "error", err)
+			return struct{}{}, err
+		}
+	}
+}
+
+func (w *Warden) look() error {
 	began := time.Now()
 	rows, err := w.pool.QueryOften(context.Background(), membershipsSQL)
 	if err == nil && (rows[0][0] != w.memberships || began.Sub(w.reviewed) >= pollEvery) {
@@ -129,11 +153,7 @@ func (w *Warden) round(struct{}) (_ struct{}, err error) {
 			w.memberships, w.reviewed = rows[0][0], began
 		}
 	}
-	if err != nil {
-		w.log.Warn("cannot check the roles of role-map", "error", err)
-		return struct{}{}, wire.Errorf("57P03", "the proxy could not check that this session's role still may use its backends; its log gives the cause")
-	}
-	return struct{}{}, nil
+	return err
 }
 
 func (w *Warden) review() error {
