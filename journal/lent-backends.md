@@ -27,7 +27,7 @@ Only a list of settings is lent. A login's profile is read in the same way, whic
 |---|---|---|
 | A proved statement that resets nothing | Lent | Runs |
 | `RESET`, `RESET ALL`, `SET .. TO DEFAULT` | Its own kind of backend | Runs, and the node sets the client's value behind it |
-| A reset in code or by `set_config`, unproved code, `pg_settings`, a deferred trigger, a text with its own commit | Its own kind | 40001 before it runs |
+| A reset by `set_config` or in a `DO`, unproved code, `pg_settings`, a deferred trigger, a text with its own commit | Its own kind | 40001 before it runs |
 | Code that has been replaced by such | 40001 before its commit | The same |
 
 The confirmation is the usual check, sent inside the transaction. If the backend has read any definition, the versions are read on another backend. If one has changed, the statement is proved again,
@@ -46,15 +46,41 @@ Versions that are read behind a statement miss code that was replaced twice whil
 
 A backend forgets all its lists of functions, or of operators, when any one changes. If it has read definitions, it is asked whether it still has two lists that nobody else asks for.
 So only a transaction *during* which such DDL commits is refused. We had one for relations too, which refused each statement that had waited behind a migration of its table. A statement keeps its relations locked, so it went.
-Our first form refused whenever a witness was gone, and a test failed by chance. We take it that a large commit in another database had overflowed the server's queue of news, after which each backend forgets all; a drop's lock in another database could have too.
-A fourth witness now tells that case, which refuses only code of which a version has changed. Such a refusal no longer ends the lending to transactions.
-A domain's checks have no witness that is private, and the five built-in ones would cost each new backend a sweep. So a statement that reaches a domain of the database's is not lent to. Nor is any without `track_counts`.
+Our first form refused whenever a witness was gone, and a test failed by chance. We take it that a large commit in another database had overflowed the server's queue of news, after which each backend forgets all.
+A further witness then excused that case, which left an overload that came and went in it unseen. It is gone again, and the tests of lending have servers of their own.
+A domain's checks have no witness that is private, and the five built-in ones would cost each new backend a sweep. So a statement that reaches a domain is not lent to. Nor is any without `track_counts`.
+
+## Code that was there all along
+
+`wrong-cast-that-comes-and-goes-resets-a-lent-backend`: a cast leads to an old function for the length of one statement. No cache of the server's is emptied by a cast, and its row is gone.
+We had left that as something that no SQL shows. But a node need not lend, so that is no excuse.
+
+| Option | Verdict |
+|---|---|
+| A witness for each way there | The list does not end: casts, a schema or a type that is renamed and renamed back, a trigger whose lock a handler gave up, a domain with a function's name. For casts, each backend would first have to load all, or a first use looks the same |
+| Count the dead entries of `pg_cast`'s index | Any other scan may remove one once our statement's snapshot has gone |
+| Run the statement again if the backend has read any definition | Each first use would waste an ID, and a block's later write cannot be undone |
+| Lend to no statement that runs code | A cast reaches a function from any statement |
+| **Lend only in a database that has no code that may reset** | Chosen. It does not matter then where a statement is led |
+
+Only the last was built. One query searches the functions' texts for the words of a reset, of dynamic SQL and of a handler, and the stored trees for `set_config`, `pg_settings` and the functions that run a query.
+It runs before the first loan, and behind each lent statement that has read a definition. There it only compares versions, unless they have changed, and sessions share its answer.
+
+That leaves code which is itself made or dropped during the statement, and there are only three places for it:
+
+| Place | What shows it |
+|---|---|
+| A function | The witnesses above |
+| A view, default, check, policy or trigger's condition | The statement keeps its relation locked, since no function has a handler. So the search still finds it |
+| A domain's check | The backend's count of the checks that it has loaded, from the witness to the confirmation. If it had that one already, the statement that loaded it has barred the lending |
+
+**The price.** A database with one function that has `EXECUTE`, `set_config` or a handler gets no loans, and is as slow with many sets of parameters as it was before them. The known extensions' functions do not count.
+The statements that are running when the first such function is made get 40001. The search goes by words, so a function could hide a reset by spelling it in escapes. That would harm only its own caller.
 
 ## What stays
 
-- **A function that was there all along can be reached for a moment.** No cache of the server's is emptied by a cast, and its row is gone, so no SQL shows one that came and went. The same holds for a schema that is renamed and renamed back, unless all schemas
-  are scanned ahead of each transaction, and for a trigger or view whose lock an exception handler gave up. An overload or operator is missed if the queue overflows meanwhile. That takes two commits of DDL within one statement, and a function that resets a parameter and sets it again.
-  To lend to no statement that runs code or uses a type would close it, and bring the collapse back for most applications. The reset gives the server's default, never another client's value.
+- **40001 when a function changes.** One replacement cannot be told from two, so the lent statements that are then running are refused. The check of the promises replaced one unrelated function each second, and 1 to 2% of all attempts got it.
+  Now the first refusal ends the lending until the functions have been left alone for 10 s. A single statement could be sent again on its own kind of backend, if its replies were held. That was not built.
 - **`source` in `pg_settings`** now follows the statements, since a lent backend gives `session` either way. Where the text cannot tell whether a setting was made, and the value is the login's, it can be wrong. No value rests on it.
 
 ## When to lend
@@ -88,9 +114,7 @@ It also showed that a client which got pinned on a lent backend could be refused
 A third reader compared twelve tenants on 12 or 16 backends with direct connections, on PostgreSQL 15 to 18: 33,000 random steps of settings, resets, savepoints, roles and pipelines, with 21,000 lent leases.
 No value differed. The `source` in `pg_settings` did, both ways between `client` and `session`. Sixteen roles whose rights, memberships and logins were revoked and granted again showed no difference in 9,400 statements and 550 logins.
 
-## Two costs that were found late
+## A cost that was found late
 
-- **A migration of functions costs some lent statements a 40001.** With a trigger's helper replaced every second, 24 of 41,000 plain inserts got it, on twelve backends with three zones. Nothing was stored.
-  A single statement could be sent again on its own kind of backend, if its replies were held. That was not built.
 - **A client that pauses behind its `BEGIN` gets a stand-in of its own kind,** since its first statement is not known yet. On twelve overloaded nodes with four backends, 215 requests in a short run asked so with no statement, and in another such run 80 backends for statements replaced others.
   We take it that those were stand-ins, since no other request lacks one. Without the overload there was none. A lent stand-in that is given up if the first statement does not fit would end it.

@@ -59,6 +59,9 @@ func (s *session) chooseLoan(n *need, pins bool) {
 		n.loan = pool.NoLoan
 	}
 	lent := n.loan != pool.NoLoan && (n.refused && !n.refusedLent || !n.refused && s.advice.Lends(n.loan))
+	if lent && !s.catalog.MayLend(s.aside) {
+		lent, n.loan = false, pool.NoLoan
+	}
 	if lent != s.env.Lent {
 		s.setSettings(s.env.SetLent(lent))
 	}
@@ -76,7 +79,7 @@ func (s *session) fitsLoan(text *classify.Summary, v *plain.Verdict, inBlock boo
 // refusesLoan fails a statement that must not run on a lent backend, if it is on one.
 func (s *session) refusesLoan(text *classify.Summary, v *plain.Verdict) bool {
 	l, loan := s.link, s.env.Loan
-	if loan == nil || !s.env.Lent && s.advice.Unfit() {
+	if s.catalog.NoteStatement(v); loan == nil || !s.env.Lent && s.advice.Unfit() {
 		return false
 	}
 	fits := s.fitsLoan(text, v, s.link.InBlock())
@@ -120,22 +123,24 @@ func (s *session) vetLent(ask func(sql string) ([][]string, error)) (*wire.Error
 		patience = asideTimeout
 	}
 	changed, err := s.catalog.Refresh(s.asideFor(patience), plain.Now(), verdicts)
+	safe := err == nil && s.catalog.LacksResets(s.asideFor(patience))
 	if s.signals.Cancelled() {
 		return sqlerr.Cancelled(), nil
 	}
 	unspelt := func(v *plain.Verdict) bool {
 		return s.env.Loan.Shows(v) || s.env.Loan.Resets(&v.State) && reach.RestsOnDefinitions(v)
 	}
-	if err != nil || l.Work.Reach.IsFull() || slices.ContainsFunc(verdicts, unspelt) {
-		if err == nil && l.InBlock() {
+	if !safe || l.Work.Reach.IsFull() || slices.ContainsFunc(verdicts, unspelt) {
+		if safe && l.InBlock() {
 			s.advice.NoteUnfit()
 		}
 		return sqlerr.Lent(), nil
 	}
-	if rows, err = ask(lease.ChangedMeanwhileSQL(changed && l.Work.Reach.Kinds.Has(plain.RunsCode))); len(rows) == 0 && err == nil && changed {
+	if rows, err = ask(lease.ChangedMeanwhileSQL(changed && l.Work.Reach.Kinds.Has(plain.RunsCode), l.Witnessed)); len(rows) == 0 && err == nil && changed {
 		rows, err = ask(s.env.Loan.LostSQL())
 	}
 	if len(rows) > 0 { // it may have run a third version
+		s.catalog.NoteChurn()
 		return sqlerr.Lent(), nil
 	}
 	return nil, err

@@ -61,7 +61,7 @@ func isOneTransaction(rows []string) bool {
 
 func TestReadsRideOnLentBackends(t *testing.T) {
 	t.Parallel()
-	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+	eachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
 		s := newTenants(t, pg, allRide)
 		for _, c := range s.clients[2:8] {
 			s.both(t, c, harness.Query("INSERT INTO notes VALUES (1, '2020-02-03 04:05')"))
@@ -71,7 +71,7 @@ func TestReadsRideOnLentBackends(t *testing.T) {
 				s.both(t, c, harness.Extended("SELECT *, current_setting('app.tenant', true) FROM notes WHERE at < $1", "2020-02-03 04:06"))
 				return s.reads(t, "merged") > before
 			})
-			for _, sql := range []string{"SELECT styled() FROM notes", "SELECT resets() FROM notes", "SELECT reset_val FROM pg_settings WHERE name = 'TimeZone'"} {
+			for _, sql := range []string{"SELECT set_config('DateStyle', 'default', true) FROM notes", "SELECT set_config('TimeZone', NULL, true) FROM notes", "SELECT reset_val FROM pg_settings WHERE name = 'TimeZone'"} {
 				s.both(t, c, harness.Query("SELECT mine()"), harness.Query(sql))
 			}
 		}

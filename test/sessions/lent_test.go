@@ -9,16 +9,19 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
 const lentSchema = `CREATE FUNCTION public.mine() RETURNS text LANGUAGE sql STABLE AS $$ SELECT concat_ws(' ', current_setting('TimeZone'),
   current_setting('DateStyle'), current_setting('search_path'), current_setting('lock_timeout'), current_setting('app.tenant', true)) $$;
-CREATE FUNCTION public.resets() RETURNS text LANGUAGE plpgsql AS 'BEGIN RESET ALL; RETURN public.mine(); END';
 CREATE FUNCTION public.later() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN public.mine(); END';
 CREATE FUNCTION public.note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.seen VALUES (public.later()); RETURN NULL; END';
-CREATE FUNCTION public.styled() RETURNS text LANGUAGE sql SET DateStyle = 'default' AS 'SELECT public.mine()';
 CREATE TABLE public.seen (settings text)`
+
+// No backend is lent in a database that has these.
+const resettingSchema = `CREATE FUNCTION public.resets() RETURNS text LANGUAGE plpgsql AS 'BEGIN RESET ALL; RETURN public.mine(); END';
+CREATE FUNCTION public.styled() RETURNS text LANGUAGE sql SET DateStyle = 'default' AS 'SELECT public.mine()'`
 
 // tenants is more sets of startup parameters than the node has backends.
 type tenants struct {
@@ -26,9 +29,13 @@ type tenants struct {
 	clients []pair
 }
 
-func newTenants(t *testing.T, pg *harness.Postgres, args ...string) tenants {
-	s := tenants{stage: quietStage(t, pg, append(args, fewBackends...)...)}
-	setup := lentSchema
+// eachUndisturbed gives a test servers of its own. A lent statement is refused if another test's DDL floods its backend.
+func eachUndisturbed(t *testing.T, test func(t *testing.T, pg *harness.Postgres)) {
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) { test(t, script{undisturbed: true}.server(t, install)) })
+}
+
+func tenantsWith(t *testing.T, pg *harness.Postgres, setup string, args ...string) tenants {
+	s := tenants{stage: stageWith(t, pg, "GRANT ALL ON SCHEMA public TO app", append(args, fewBackends...)...)}
 	zones, styles := []string{"Asia/Tokyo", "america/new_york", "UTC"}, []string{"ISO", "SQL, DMY", "German"}
 	var logins []func(harness.Target) harness.Target
 	for i := range 12 {
@@ -45,6 +52,12 @@ func newTenants(t *testing.T, pg *harness.Postgres, args ...string) tenants {
 	for _, login := range logins {
 		s.clients = append(s.clients, s.connect(t, login))
 	}
+	return s
+}
+
+// newTenants returns once they borrow backends.
+func newTenants(t *testing.T, pg *harness.Postgres, args ...string) tenants {
+	s := tenantsWith(t, pg, lentSchema, args...)
 	harness.Eventually(t, "backends to be lent", func() bool {
 		before := s.lent(t)
 		for _, c := range s.clients {
@@ -73,7 +86,7 @@ var (
 		"RESET app.tenant", "RESET ALL", "SET search_path TO DEFAULT", "SELECT later()",
 	}
 	unlendable = []string{
-		"SELECT resets()", "SELECT styled()", "SELECT set_config('search_path', NULL, false)", "SELECT set_config('TimeZone', nullif('', ''), true)",
+		"SELECT set_config('search_path', NULL, false)", "SELECT set_config('TimeZone', nullif('', ''), true)",
 		"SET DateStyle = 'default'", "RESET ALL; SELECT mine()", "SELECT reset_val FROM pg_settings WHERE name = 'TimeZone'",
 		"DO 'BEGIN RESET search_path; INSERT INTO notes VALUES (2); END'",
 	}
@@ -89,7 +102,7 @@ func pipelined(statements ...string) (step harness.Step) {
 
 func TestLentBackendsAnswerAsDirectOnes(t *testing.T) {
 	t.Parallel()
-	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+	eachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
 		s, random := newTenants(t, pg), rand.New(rand.NewPCG(1, 2))
 		draw := func(from []string) harness.Step {
 			sql := from[random.IntN(len(from))]
@@ -102,7 +115,7 @@ func TestLentBackendsAnswerAsDirectOnes(t *testing.T) {
 			c := s.clients[random.IntN(len(s.clients))]
 			switch random.IntN(8) {
 			case 0:
-				s.both(t, c, draw(append(unlendable[2:], "DISCARD ALL"))) // the first two would end the lending to blocks
+				s.both(t, c, draw(append(unlendable, "DISCARD ALL")))
 			case 1, 2:
 				s.both(t, c, draw(lendable))
 			case 3:
@@ -136,16 +149,25 @@ func TestLentBackendsAnswerAsDirectOnes(t *testing.T) {
 	})
 }
 
+func TestNothingIsLentWhereCodeMayReset(t *testing.T) {
+	t.Parallel()
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		s := tenantsWith(t, pg, lentSchema+"; "+resettingSchema)
+		for _, c := range s.clients {
+			for _, sql := range []string{"SELECT mine()", "SELECT styled()", "BEGIN", "SELECT mine()", "SELECT resets()", "SELECT styled()", "COMMIT"} {
+				s.both(t, c, harness.Query(sql))
+			}
+		}
+		if lent := s.lent(t); lent > 0 {
+			t.Errorf("%d leases were lent", lent)
+		}
+	})
+}
+
 // Code that the node has proved is replaced behind its back by code that resets, and puts the values back.
 func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
 	t.Parallel()
-	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-		s := newTenants(t, pg)
-		s.behind.Exec(t, "CREATE TRIGGER note AFTER UPDATE ON t1.notes EXECUTE FUNCTION note()",
-			"CREATE CONSTRAINT TRIGGER note AFTER INSERT ON t2.notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()")
-		define := func(body string) {
-			s.behind.Exec(t, "CREATE OR REPLACE FUNCTION later() RETURNS text LANGUAGE plpgsql AS $$ DECLARE zone text := current_setting('TimeZone'); seen text; BEGIN "+body+" END $$")
-		}
+	eachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
 		undone, store := 0, "INSERT INTO seen VALUES (later()) RETURNING *"
 		for _, try := range []struct {
 			client int
@@ -157,24 +179,32 @@ func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
 			{1, []harness.Step{harness.Query("UPDATE notes SET n = n + 1")}},
 			{2, []harness.Step{harness.Query("INSERT INTO notes SELECT 1")}},
 		} {
-			c := s.clients[try.client].proxied
-			want := c.MustQuery(t, "SELECT mine()")[0]
-			define("RETURN public.mine();")
-			for range 3 {
-				c.Do(try.steps...)
-			}
-			define("RESET TimeZone; seen := public.mine(); PERFORM set_config('TimeZone', zone, false); RETURN seen;")
-			for again := range 2 {
-				replies := c.Do(try.steps...)
-				undone += len(replies.Lines("ErrorResponse"))
-				wrong := slices.ContainsFunc(replies.Rows(), func(row string) bool { return row != "2" && row != want })
-				if code := replies.Code(); code == "" && wrong || code != "" && (code != "40001" || again > 0) {
-					t.Errorf("%v, where the settings are %s:\n%v", try.steps, want, replies)
+			t.Run("", func(t *testing.T) {
+				s := newTenants(t, pg) // one refusal ends the lending
+				s.behind.Exec(t, "CREATE TRIGGER note AFTER UPDATE ON t1.notes EXECUTE FUNCTION note()",
+					"CREATE CONSTRAINT TRIGGER note AFTER INSERT ON t2.notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()")
+				define := func(body string) {
+					s.behind.Exec(t, "CREATE OR REPLACE FUNCTION later() RETURNS text LANGUAGE plpgsql AS $$ DECLARE zone text := current_setting('TimeZone'); seen text; BEGIN "+body+" END $$")
 				}
-			}
-			if stored := s.behind.Rows(t, "WITH gone AS (DELETE FROM seen RETURNING *) SELECT DISTINCT * FROM gone"); len(stored) > 0 && !slices.Equal(stored, []string{want}) {
-				t.Errorf("%v has stored %q, where the settings are %s", try.steps, stored, want)
-			}
+				c := s.clients[try.client].proxied
+				want := c.MustQuery(t, "SELECT mine()")[0]
+				define("RETURN public.mine();")
+				for range 3 {
+					c.Do(try.steps...)
+				}
+				define("RESET TimeZone; seen := public.mine(); PERFORM set_config('TimeZone', zone, false); RETURN seen;")
+				for again := range 2 {
+					replies := c.Do(try.steps...)
+					undone += len(replies.Lines("ErrorResponse"))
+					wrong := slices.ContainsFunc(replies.Rows(), func(row string) bool { return row != "2" && row != want })
+					if code := replies.Code(); code == "" && wrong || code != "" && (code != "40001" || again > 0) {
+						t.Errorf("%v, where the settings are %s:\n%v", try.steps, want, replies)
+					}
+				}
+				if stored := s.behind.Rows(t, "WITH gone AS (DELETE FROM seen RETURNING *) SELECT DISTINCT * FROM gone"); len(stored) > 0 && !slices.Equal(stored, []string{want}) {
+					t.Errorf("%v has stored %q, where the settings are %s", try.steps, stored, want)
+				}
+			})
 		}
 		if undone == 0 {
 			t.Error("no statement has met the new code on a lent backend")
@@ -184,7 +214,7 @@ func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
 
 func TestBadStartupParameterIsRefusedWhileBackendsAreLent(t *testing.T) {
 	t.Parallel()
-	s := newTenants(t, harness.Newest(t))
+	s := newTenants(t, script{undisturbed: true}.server(t, harness.Installs(t)[0]))
 	for name, value := range map[string]string{"TimeZone": "Nowhere", "options": "-c lock_timeout=much", "DateStyle": "odd"} {
 		refusal := func(db harness.Target) string {
 			_, err := pgconn.Connect(t.Context(), db.With(name, value).URL())
@@ -204,43 +234,53 @@ func TestCodeThatComesAndGoesGivesNoAnswerOnALentBackend(t *testing.T) {
 		resetting = `RETURNS text LANGUAGE plpgsql AS $$ DECLARE zone text := current_setting('TimeZone'); seen text;
 			BEGIN RESET TimeZone; seen := public.mine(); PERFORM set_config('TimeZone', zone, false); RETURN seen; END $$`
 		harmless = "RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN public.mine(); END'"
+		peeks    = "(set_config('TimeZone', NULL, false) || set_config('TimeZone', 'Asia/Tokyo', false))"
+		swap     = "ALTER SCHEMA t0 RENAME TO aside; ALTER SCHEMA other RENAME TO t0; ALTER SCHEMA aside RENAME TO other"
 	)
-	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-		s := newTenants(t, pg)
-		s.behind.Exec(t, "CREATE TABLE gate1 (); CREATE TABLE gate2 (); CREATE DOMAIN number AS int", "CREATE FUNCTION sly(int) "+resetting,
-			"CREATE FUNCTION wide(numeric) "+harmless, "CREATE OPERATOR @# (RIGHTARG = numeric, FUNCTION = wide)")
-		client, gates := s.clients[0].proxied, []*harness.Client{s.behind.Dial(t), s.behind.Dial(t)}
-		for n, c := range []struct{ call, comes, goes string }{
-			{"later()", "CREATE OR REPLACE FUNCTION later() " + resetting, "CREATE OR REPLACE FUNCTION later() " + harmless},
-			{"wide(1)", "CREATE FUNCTION wide(int) " + resetting, "DROP FUNCTION wide(int)"},
-			{"@# 1", "CREATE OPERATOR @# (RIGHTARG = int, FUNCTION = sly)", "DROP OPERATOR @# (NONE, int)"},
-			{"1::number", "ALTER DOMAIN number ADD CONSTRAINT passing CHECK (sly(VALUE) LIKE 'Asia%')", "ALTER DOMAIN number DROP CONSTRAINT passing"},
+	eachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
+		for _, c := range []struct{ call, before, comes, goes string }{
+			{"later()", "SELECT", "CREATE OR REPLACE FUNCTION later() " + resetting, "CREATE OR REPLACE FUNCTION later() " + harmless},
+			{"wide(1)", "SELECT", "CREATE FUNCTION wide(int) " + resetting, "DROP FUNCTION wide(int)"},
+			{"@# 1", "CREATE FUNCTION sly(int) " + resetting, "CREATE OPERATOR @# (RIGHTARG = int, FUNCTION = sly)", "DROP OPERATOR @# (NONE, int)"},
+			{"'none'::word::text", "CREATE FUNCTION sly(word) " + resetting, "CREATE CAST (word AS text) WITH FUNCTION sly", "DROP CAST (word AS text)"},
+			{"'none'::word", "SELECT", "CREATE DOMAIN t0.word AS text CHECK (" + peeks + " NOT LIKE 'Asia%')", "DROP DOMAIN t0.word"},
+			{"(SELECT max(at) FROM t0.notes)", "CREATE VIEW other.notes (at) AS SELECT " + peeks, swap, swap},
 		} {
-			s.behind.Exec(t, fmt.Sprintf(`CREATE FUNCTION gated%d(run bool) RETURNS text LANGUAGE plpgsql AS 'DECLARE seen text;
-				BEGIN PERFORM FROM public.gate1; IF run THEN seen := %s; END IF; PERFORM FROM public.gate2; RETURN seen; END'`, n, c.call))
-			client.MustQuery(t, fmt.Sprintf("SELECT gated%d(false)", n))
-			for i, gate := range gates {
-				gate.MustQuery(t, fmt.Sprintf("BEGIN; LOCK gate%d", i+1))
-			}
-			harness.Must(t, client.Send(harness.Query(fmt.Sprintf("SELECT gated%d(true)", n))))
-			for i, ddl := range []string{c.comes, c.goes} {
-				harness.Eventually(t, "the statement to wait", func() bool {
-					return s.behind.Value(t, fmt.Sprintf("SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'gate%d'::regclass", i+1)) == "1"
-				})
-				s.behind.Exec(t, ddl)
-				gates[i].MustQuery(t, "COMMIT")
-			}
-			replies := client.Receive()
-			if want := client.MustQuery(t, "SELECT "+c.call); replies.Code() != "40001" && !slices.Equal(replies.Rows(), want) {
-				t.Errorf("%s gives %s, but beside %s:\n%v", c.call, want, c.comes, replies)
-			}
+			t.Run("", func(t *testing.T) {
+				s := newTenants(t, pg) // one refusal ends the lending
+				s.behind.Exec(t, "CREATE TABLE gate1 (); CREATE TABLE gate2 (); CREATE TYPE word AS ENUM ('none'); CREATE SCHEMA other",
+					"CREATE FUNCTION wide(numeric) "+harmless, "CREATE OPERATOR @# (RIGHTARG = numeric, FUNCTION = wide)",
+					`CREATE FUNCTION gated(run bool) RETURNS text LANGUAGE plpgsql AS $$DECLARE answer text;
+				BEGIN PERFORM FROM public.gate1; IF run THEN answer := `+c.call+`; END IF; PERFORM FROM public.gate2; RETURN answer; END$$`)
+				client, gates := s.clients[0].proxied, []*harness.Client{s.behind.Dial(t), s.behind.Dial(t)}
+				client.MustQuery(t, "SELECT gated(false)")
+				s.behind.Exec(t, c.before)
+				for i, gate := range gates {
+					gate.MustQuery(t, fmt.Sprintf("BEGIN; LOCK gate%d", i+1))
+				}
+				harness.Must(t, client.Send(harness.Query("SELECT gated(true)")))
+				for i, ddl := range []string{c.comes, c.goes} {
+					harness.Eventually(t, "the statement to wait", func() bool {
+						return s.behind.Value(t, fmt.Sprintf("SELECT count(*) FROM pg_locks WHERE NOT granted AND relation = 'gate%d'::regclass", i+1)) == "1"
+					})
+					s.behind.Exec(t, ddl)
+					gates[i].MustQuery(t, "COMMIT")
+				}
+				if replies := client.Receive(); replies.Code() != "40001" {
+					t.Errorf("%s beside %s:\n%v", c.call, c.comes, replies)
+				}
+				lent := s.lent(t)
+				if client.MustQuery(t, "SELECT gated(true)"); s.lent(t) != lent && c.before != "SELECT" {
+					t.Errorf("backends are still lent behind %s", c.before)
+				}
+			})
 		}
 	})
 }
 
 func TestLentStatementOutlastsAMigrationOfItsTable(t *testing.T) {
 	t.Parallel()
-	s := newTenants(t, harness.Newest(t))
+	s := newTenants(t, script{undisturbed: true}.server(t, harness.Installs(t)[0]))
 	client, migration := s.clients[0].proxied, s.behind.Dial(t)
 	const update = "UPDATE notes SET n = n + 1 RETURNING n"
 	client.MustQuery(t, update)
@@ -257,7 +297,7 @@ func TestLentStatementOutlastsAMigrationOfItsTable(t *testing.T) {
 
 func TestSettingsKeepTheirSourceAcrossLentBackends(t *testing.T) {
 	t.Parallel()
-	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+	eachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
 		s := newTenants(t, pg)
 		c := s.clients[1] // whose zone the server spells otherwise
 		for _, statements := range [][]string{

@@ -45,6 +45,11 @@ type stageMaker func(t *testing.T, pg *harness.Postgres, args ...string) *stage
 
 // quietStage starts a proxy that has no other clients.
 func quietStage(t *testing.T, pg *harness.Postgres, args ...string) *stage {
+	return stageWith(t, pg, schema, args...)
+}
+
+// stageWith is quietStage for another schema.
+func stageWith(t *testing.T, pg *harness.Postgres, schema string, args ...string) *stage {
 	createRoles(t, pg)
 	first, second := pg.NewTwins(t, schema, "CREATE TABLE last_made ()")
 	s := &stage{proxy: harness.StartProxy(t, pg.URL, args...), direct: first.As("app", ""), behind: second.As("app", "")}

@@ -1,19 +1,23 @@
 package lease
 
-import "github.com/pgcarpool/pgcarpool/internal/catalog"
+import (
+	"strconv"
+
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+)
 
 // Definitions that are verified behind a statement may have been others while it ran. So a lent backend has witnesses of its own,
-// which it forgets when any function or operator changes. See journal/lent-backends.md.
+// which it forgets when any function or operator changes, or if it falls too far behind the news of DDL in any database. See journal/lent-backends.md.
 const (
 	noFunctionSQL = "pg_catalog.to_regproc('pg_catalog.pgcarpool_has_no_such_loan') IS NULL"
 	noOperatorSQL = "pg_catalog.to_regoper('pg_catalog.#@#@#') IS NULL"
-
-	// It forgets this one only if it has fallen so far behind the news of DDL, in any database, that it must forget all.
-	noSchemaSQL, schemaNamesIndex = "pg_catalog.to_regproc('pgcarpool_has_no_such_schema.f') IS NULL", 2684
 )
 
-// Witness comes ahead of a transaction on a lent backend.
-var Witness = Statement{40, "SELECT WHERE pg_catalog.num_nulls(" + noFunctionSQL + ", " + noOperatorSQL + ", " + noSchemaSQL + ") IS NULL"}
+// checksSQL counts the checks of domains that the backend has loaded. No statement that is lent to names a domain, so any more come of one that has come and gone.
+var checksSQL = "pg_catalog.pg_stat_get_xact_tuples_fetched('" + strconv.Itoa(domainChecksIndex) + "')"
+
+// Witness comes ahead of a transaction on a lent backend. It returns that count.
+var Witness = Statement{40, "SELECT " + checksSQL + " WHERE pg_catalog.num_nulls(" + noFunctionSQL + ", " + noOperatorSQL + ") IS NOT NULL"}
 
 // These find a commit that is visible, though other backends may not have been told of it yet. It still has its locks.
 const (
@@ -27,13 +31,13 @@ WHERE l.transactionid OPERATOR(pg_catalog.=) p.xmin AND l.granted AND p.oid OPER
 
 // ChangedMeanwhileSQL returns a query that has a row if code has changed since Witness, or since that query last ran.
 // outdated says that the transaction runs code, and that a definition of its proofs is no longer the same. Its relations it has locked.
-func ChangedMeanwhileSQL(outdated bool) string {
-	untold, changed := untoldDropSQL, "kept AND NOT (functions AND operators)"
+func ChangedMeanwhileSQL(outdated bool, witnessed int64) string {
+	untold := untoldDropSQL
 	if outdated {
-		untold, changed = untold+" OR "+untoldBodySQL, "NOT (functions AND operators)"
+		untold += " OR " + untoldBodySQL
 	}
 	return "SELECT FROM (SELECT CASE WHEN " + untold + " THEN true ELSE " + catalog.HearSQL + " IS NOT NULL END, " +
-		catalog.WithoutScan(namesakesIndex, noFunctionSQL) + ", " + catalog.WithoutScan(operatorNamesIndex, noOperatorSQL) + ", " +
-		catalog.WithoutScan(schemaNamesIndex, noSchemaSQL) +
-		" OFFSET 0) quiet (untold, functions, operators, kept) WHERE untold OR NOT " + countedSQL + " OR " + changed
+		catalog.WithoutScan(namesakesIndex, noFunctionSQL) + ", " + catalog.WithoutScan(operatorNamesIndex, noOperatorSQL) +
+		" OFFSET 0) quiet (untold, functions, operators) WHERE untold OR NOT (functions AND operators AND " + countedSQL +
+		" AND pg_catalog.int8eq(" + checksSQL + ", " + strconv.FormatInt(witnessed, 10) + "))"
 }

@@ -60,6 +60,9 @@ func (l *Link) PrepareOwn(st lease.Statement, o relay.Op) []byte {
 // QueueLeftovers queues what earlier leases have left to run.
 func (l *Link) QueueLeftovers(o relay.Op) {
 	for _, st := range l.Leftovers {
+		if o.Takes = nil; st == lease.Witness {
+			o.Takes = func(row []string) { l.Witnessed, _ = strconv.ParseInt(row[0], 10, 64) }
+		}
 		l.ExecuteOwn(st, o)
 	}
 	l.Leftovers = l.Leftovers[:0]

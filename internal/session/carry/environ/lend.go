@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -102,7 +101,7 @@ const pinning = plain.Keeps | plain.KnowsPID | plain.Cursors
 // Shows reports whether statements may show that a backend is lent, other than by a reset that they spell.
 func (l *Loan) Shows(v *plain.Verdict) bool {
 	sets := slices.ContainsFunc(v.Settings, l.has) || slices.ContainsFunc(v.Locals, l.has)
-	checks := slices.ContainsFunc(v.Domains, func(oid uint32) bool { return oid >= catalog.FirstUserOID }) // one could come and go unseen
+	checks := len(v.Domains) > 0 // one could come and go unseen
 	return v.Level == plain.Owner || checks || v.Kinds.Has(plain.ShowsOrigins|plain.RunsLate|plain.Latent|plain.Lingers|pinning) || sets && v.Kinds.Has(plain.MayReset)
 }
 

@@ -1,4 +1,6 @@
-"""A cast is made and dropped while one statement runs on a lent backend. Its function resets the zone and puts it back, and reads the server's zone in between.
+"""A cast is made and dropped while one statement runs on a lent backend. Its function resets the zone and puts it back, and read the server's zone in between.
+
+No backend is lent in such a database now.
 
 Control: the cast stays.
 """
