@@ -14,7 +14,7 @@ It can know when there are two.
 |---|---|---|
 | A temporary object hides a permanent one | It asks the server for the temporary names after each statement that may change them. A statement remembers the answer of its last use | 0A000 |
 | `'today'` on another day | It asks whether the day is the same as it was that long ago, in the zone of the Parse | 0A000 |
-| `'now'` in a write | The statement got no pin | 0A000 |
+| `'now'` | The statement got no pin | 0A000 |
 | A write is suspended, and the node's own Parse would show its rows | The reply to that Execute | 0A000. Such a batch does not merge |
 | A Describe would take the snapshot | `SHOW transaction_isolation`, which takes none | Answers from memory above `READ COMMITTED` |
 | `pg_prepared_statements` would lack a row | A statement could not be lent | Lends an empty text if only `name` is read. Otherwise 0A000 |
@@ -30,7 +30,7 @@ The first three errors name the routine `RevalidateCachedQuery`, by which driver
 - Writing the old time into the text would need no pin and no error. But directly the time is renewed at each `ANALYZE`, and this one never would be.
 - A write with `'now'` was at first refused at any use. But most drivers send Parse and Bind apart, so preparing again never helped: a model that tried to break the gate saw 17 of 20 clients fail for good.
   Now a prompt first use runs.
-- Refusing a *query* with `'now'` failed 23 of 30 clients of `wrong-clients-that-prepare-an-untyped-now-are-ended-past-the-pin-cap` in that trial. It is still read anew.
+- Refusing a *query* with `'now'` failed 23 of 30 clients of `wrong-clients-that-prepare-an-untyped-now-are-ended-past-the-pin-cap` in that trial. A prompt first use has since mended that.
 
 **Cost.** Nothing for a client without temporary objects or clock words. Otherwise one query after each statement that may change those objects, if a named statement follows,
 and one for each use of a `'today'` that has no pin.
@@ -91,7 +91,11 @@ A client called the function under UTC, set `Asia/Tokyo`, and called it again. P
 
 The node's answer is also that of any new session. A refusal would last until the client left, since no driver prepares a function again.
 
-`wrong-prepared-querys-now-is-read-anew-while-pins-are-scarce` has the same fault: the statement's plan is lost. A direct client executed a query with an untyped `'now'` twice, on 15, 16, 17 and 18:
+A second reading found that argument weaker than it sounds. The case has no such DDL: the node itself loses the plan. So it shows that no direct client can count on the old reading, not that one meets an equal fault.
+To be right, the node would have to pin each caller of such a function, before it knows of any change of zone. To refuse, it would have to know that a string in a body is a local time, which only the plan shows.
+Going by the text would end clients whose function compares a date with `'1970-01-01'`, and whose answers are right. So it stays.
+
+`wrong-prepared-querys-now-is-read-anew-while-pins-are-scarce` was left by the same argument. A direct client executed a query with an untyped `'now'` twice, on 15, 16, 17 and 18:
 
 | Meanwhile, in another session | The second time | The function above, if it reads that table |
 |---|---|---|
@@ -99,4 +103,5 @@ The node's answer is also that of any new session. A refusal would last until th
 | `CREATE SCHEMA` | Later | 1577890800 |
 | `ANALYZE` of its table, as autovacuum runs it | Later | 1577890800 |
 
-So no direct client can count on the old time. Drivers keep such queries, and with a refusal most would fail at each use.
+But here the server tells the node that the word is a time, and the error makes drivers prepare again. So a query is now refused as a write is, and so is an unnamed statement that is bound again on another backend.
+The price: past the spare pins, a driver that keeps such a query fails at every second use, until it is written with `now()`.

@@ -191,8 +191,7 @@ pg_catalog.timezone(%[1]s, pg_catalog.timestamptz_mi_interval(pg_catalog.clock_t
 // so otherwise it would not help to prepare again.
 const firstUse = 5 * time.Second
 
-// passedTime looks for a clock word that a new copy would read as another time. A query gets a later 'now', as it does
-// directly after each ANALYZE: drivers keep such statements, and most would fail at each use.
+// passedTime looks for a clock word that a new copy would read as another time.
 func (c *Carrier) passedTime(name []byte, st *prepared.Statement) (why string, err error) {
 	reused := len(name) == 0 && st.Bound && st.Summary.Strings // an unnamed one is never tried, and never pins
 	if st.Freeze == prepared.NoTime && !reused || c.client.IsNew(st) || st.Freeze != prepared.Spent && c.Has(name, st, prepared.Ready) {
@@ -203,11 +202,10 @@ func (c *Carrier) passedTime(name []byte, st *prepared.Statement) (why string, e
 		return "", nil
 	}
 	literals := classify.ClockLiterals(st.SQL, c.dialect())
-	if slices.ContainsFunc(literals, func(l classify.ClockLiteral) bool { return l.Now }) && (!reused || c.client.DeclaresNow(st)) &&
-		c.verdict(st).Kinds.Has(plain.Writes) {
-		return "it would store a later 'now' than that of its Parse", nil
+	if slices.ContainsFunc(literals, func(l classify.ClockLiteral) bool { return l.Now }) {
+		return "it would read a later 'now' than that of its Parse", nil
 	}
-	if !slices.ContainsFunc(literals, func(l classify.ClockLiteral) bool { return !l.Now }) {
+	if len(literals) == 0 {
 		return "", nil
 	}
 	zone, _ := st.Parsing.Get("TimeZone")

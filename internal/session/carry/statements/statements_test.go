@@ -191,7 +191,7 @@ func TestClockWordWithoutAPin(t *testing.T) {
 		{"DELETE FROM t WHERE day = 'today'", true, false, "0A000"},
 		{"DELETE FROM t WHERE word = 'today'", false, false, ""},
 		{"INSERT INTO t VALUES ('now')", true, true, "0A000"},
-		{"SELECT FROM t WHERE at > 'now'", true, false, ""},
+		{"SELECT FROM t WHERE at > 'now'", true, true, "0A000"},
 	} {
 		r := newRig(t)
 		st := r.prepare("s", c.sql)
