@@ -86,7 +86,7 @@ func (s *session) refusesLoan(text *classify.Summary, v *plain.Verdict) bool {
 	if loan.Resets(&v.State) {
 		fits = fits && !l.Work.Mixed && loan.MayRestore(text, v, l.Work.Reach.Runs || !s.link.InBlock()) && (!text.Has(classify.DiscardAll) || s.holds != 0)
 	}
-	if !fits && !v.Unread && (l.Bound || v.Kinds.Has(plain.RunsCode) && text.Plannable && text.Count == 1) { // such code is likely to come in a transaction too
+	if !fits && !v.Unread && (l.Bound || s.env.Lent || v.Kinds.Has(plain.RunsCode) && text.Plannable && text.Count == 1) { // such code is likely to come in a transaction too
 		s.advice.NoteUnfit()
 	}
 	if !fits && s.env.Lent {

@@ -49,6 +49,20 @@ func EachVersion(t *testing.T, test func(t *testing.T, pg *Postgres)) {
 	EachInstall(t, func(t *testing.T, install localpg.Install) { test(t, Shared(t, install)) })
 }
 
+// EachUndisturbed is EachVersion on servers of the test's own. A statement on a lent backend is refused if another test's DDL floods that.
+func EachUndisturbed(t *testing.T, test func(t *testing.T, pg *Postgres)) {
+	t.Helper()
+	EachInstall(t, func(t *testing.T, install localpg.Install) { test(t, Undisturbed(t, install)) })
+}
+
+// Undisturbed starts one such server.
+func Undisturbed(t testing.TB, install localpg.Install) *Postgres {
+	t.Helper()
+	return StartPostgres(t, localpg.Options{Install: install, Settings: roomy})
+}
+
+var roomy = map[string]string{"fsync": "off", "full_page_writes": "off", "max_connections": "1000", "log_line_prefix": "%m [%p] %d "}
+
 // Newest returns the shared server of the newest version.
 func Newest(t testing.TB) *Postgres {
 	t.Helper()
@@ -61,9 +75,7 @@ func Newest(t testing.TB) *Postgres {
 func Shared(t testing.TB, install localpg.Install) *Postgres {
 	t.Helper()
 	start, _ := sharedServers.LoadOrStore(install, sync.OnceValues(func() (*Postgres, error) {
-		pg, err := startPostgres(localpg.Options{Install: install, Settings: map[string]string{
-			"fsync": "off", "full_page_writes": "off", "max_connections": "1000", "log_line_prefix": "%m [%p] %d ",
-		}})
+		pg, err := startPostgres(localpg.Options{Install: install, Settings: roomy})
 		if err != nil {
 			return nil, err
 		}

@@ -56,7 +56,7 @@ func withoutGaps(replies harness.Transcript) string {
 func TestSlightlyUnlikeTenantsGetWhatTheyWouldAlone(t *testing.T) {
 	t.Parallel()
 	const tenants = 64
-	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
 		pg.Admin().Exec(t, "DO $$BEGIN CREATE ROLE like_app LOGIN; EXCEPTION WHEN duplicate_object THEN END$$")
 		setup := []string{"CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note := TG_TABLE_SCHEMA; RETURN NEW; END'"}
 		for n, change := range rand.New(rand.NewPCG(*firstSeed, 0)).Perm(tenants) {

@@ -58,7 +58,9 @@ var upsets = []string{
 // Two nodes take rows of several forms and tables, some of them bad, amid locks, DDL, timeouts and cancels.
 // Each row must be stored once or refused for a reason of its own, and no other transaction may fail.
 func TestEverythingAtOnce(t *testing.T) {
-	eachStage(t, []string{stormSchema}, func(t *testing.T, s *stage) {
+	t.Parallel()
+	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
+		s := newStage(t, pg, []string{stormSchema}, "--max-backends", "24")
 		nodes := []string{s.proxy.Addr, harness.StartProxy(t, s.direct.URL(), "--max-backends", "12").Addr}
 		const cancelled, kinds = 3, 8 // each client's kind is its number modulo kinds
 		limits := [kinds][2]string{1: {"statement_timeout", "120ms"}, 2: {"lock_timeout", "80ms"}, 4: {"TimeZone", "Asia/Kolkata"}}
@@ -113,5 +115,5 @@ func TestEverythingAtOnce(t *testing.T) {
 		if m.Inserts("merged") == 0 || m.Parked() != 0 || codes["57014"] == 0 {
 			t.Errorf("want merged rows, cancels, and none left parked; %d are", m.Parked())
 		}
-	}, "--max-backends", "24")
+	})
 }

@@ -61,7 +61,7 @@ func isOneTransaction(rows []string) bool {
 
 func TestReadsRideOnLentBackends(t *testing.T) {
 	t.Parallel()
-	eachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
+	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
 		s := newTenants(t, pg, allRide)
 		for _, c := range s.clients[2:8] {
 			s.both(t, c, harness.Query("INSERT INTO notes VALUES (1, '2020-02-03 04:05')"))

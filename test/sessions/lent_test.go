@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
@@ -27,11 +26,6 @@ CREATE FUNCTION public.styled() RETURNS text LANGUAGE sql SET DateStyle = 'defau
 type tenants struct {
 	*stage
 	clients []pair
-}
-
-// eachUndisturbed gives a test servers of its own. A lent statement is refused if another test's DDL floods its backend.
-func eachUndisturbed(t *testing.T, test func(t *testing.T, pg *harness.Postgres)) {
-	harness.EachInstall(t, func(t *testing.T, install localpg.Install) { test(t, script{undisturbed: true}.server(t, install)) })
 }
 
 func tenantsWith(t *testing.T, pg *harness.Postgres, setup string, args ...string) tenants {
@@ -102,7 +96,7 @@ func pipelined(statements ...string) (step harness.Step) {
 
 func TestLentBackendsAnswerAsDirectOnes(t *testing.T) {
 	t.Parallel()
-	eachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
+	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
 		s, random := newTenants(t, pg), rand.New(rand.NewPCG(1, 2))
 		draw := func(from []string) harness.Step {
 			sql := from[random.IntN(len(from))]
@@ -167,7 +161,7 @@ func TestNothingIsLentWhereCodeMayReset(t *testing.T) {
 // Code that the node has proved is replaced behind its back by code that resets, and puts the values back.
 func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
 	t.Parallel()
-	eachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
+	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
 		undone, store := 0, "INSERT INTO seen VALUES (later()) RETURNING *"
 		for _, try := range []struct {
 			client int
@@ -214,7 +208,7 @@ func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
 
 func TestBadStartupParameterIsRefusedWhileBackendsAreLent(t *testing.T) {
 	t.Parallel()
-	s := newTenants(t, script{undisturbed: true}.server(t, harness.Installs(t)[0]))
+	s := newTenants(t, harness.Undisturbed(t, harness.Installs(t)[0]))
 	for name, value := range map[string]string{"TimeZone": "Nowhere", "options": "-c lock_timeout=much", "DateStyle": "odd"} {
 		refusal := func(db harness.Target) string {
 			_, err := pgconn.Connect(t.Context(), db.With(name, value).URL())
@@ -237,7 +231,7 @@ func TestCodeThatComesAndGoesGivesNoAnswerOnALentBackend(t *testing.T) {
 		peeks    = "(set_config('TimeZone', NULL, false) || set_config('TimeZone', 'Asia/Tokyo', false))"
 		swap     = "ALTER SCHEMA t0 RENAME TO aside; ALTER SCHEMA other RENAME TO t0; ALTER SCHEMA aside RENAME TO other"
 	)
-	eachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
+	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
 		for _, c := range []struct{ call, before, comes, goes string }{
 			{"later()", "SELECT", "CREATE OR REPLACE FUNCTION later() " + resetting, "CREATE OR REPLACE FUNCTION later() " + harmless},
 			{"wide(1)", "SELECT", "CREATE FUNCTION wide(int) " + resetting, "DROP FUNCTION wide(int)"},
@@ -280,7 +274,7 @@ func TestCodeThatComesAndGoesGivesNoAnswerOnALentBackend(t *testing.T) {
 
 func TestLentStatementOutlastsAMigrationOfItsTable(t *testing.T) {
 	t.Parallel()
-	s := newTenants(t, script{undisturbed: true}.server(t, harness.Installs(t)[0]))
+	s := newTenants(t, harness.Undisturbed(t, harness.Installs(t)[0]))
 	client, migration := s.clients[0].proxied, s.behind.Dial(t)
 	const update = "UPDATE notes SET n = n + 1 RETURNING n"
 	client.MustQuery(t, update)
@@ -297,7 +291,7 @@ func TestLentStatementOutlastsAMigrationOfItsTable(t *testing.T) {
 
 func TestSettingsKeepTheirSourceAcrossLentBackends(t *testing.T) {
 	t.Parallel()
-	eachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
+	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
 		s := newTenants(t, pg)
 		c := s.clients[1] // whose zone the server spells otherwise
 		for _, statements := range [][]string{
