@@ -35,7 +35,7 @@ type server interface {
 // lease is the use of a backend that has been given a scope's settings.
 type lease interface {
 	Flush(*flush.Job) flush.Result
-	Follow(*flush.Job) []flush.Result
+	Follow(*flush.Job) []flush.Followed
 	RunAlone(r *flush.Row, lockWait, now time.Duration) flush.Verdict
 	Rehearse(rows []*flush.Row, lockWait, now time.Duration) []flush.Verdict
 	ParentIsLocked(s *flush.Shape, wait time.Duration) bool

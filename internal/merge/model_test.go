@@ -289,7 +289,7 @@ func (l *modelLease) RunAlone(r *flush.Row, lockWait, _ time.Duration) flush.Ver
 	return l.alone(r, lockWait, l.store)
 }
 
-func (l *modelLease) Follow(*flush.Job) []flush.Result { return nil }
+func (l *modelLease) Follow(*flush.Job) []flush.Followed { return nil }
 
 func (l *modelLease) Rehearse(rows []*flush.Row, lockWait, _ time.Duration) (verdicts []flush.Verdict) {
 	for _, r := range rows {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 )
 
@@ -27,6 +28,8 @@ type shape struct {
 	noTurnTill  instant // but not before then, since one has waited for its turn in vain
 
 	unitTurnsTill instant // inTurnTill for the units that begin with it
+
+	solo batch.Trial // if its rows are
 }
 
 // Merging must never leave a load slower than passing it through, whatever the reason. So a shape keeps an account: each row

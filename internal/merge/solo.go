@@ -65,7 +65,7 @@ func (c *Client) orSolo(t *template, refused *verdict) *verdict {
 	if (!v.usable() || v.expired(e, now)) && e.studies.affordable(now) {
 		e.startStudy(twin, now)
 	}
-	if !v.usable() || v.shape == nil || v.shape.table.isBlocked(now) || now < v.shape.table.soloFullTill.load() ||
+	if !v.usable() || v.shape == nil || v.shape.solo.TurnsAway(e.load.server.Load(), now) || v.shape.table.isBlocked(now) || now < v.shape.table.soloFullTill.load() ||
 		c.request.retyped(v.description) || e.soloFlights.count() >= e.mostSoloFlights() {
 		return refused
 	}
@@ -73,7 +73,7 @@ func (c *Client) orSolo(t *template, refused *verdict) *verdict {
 	return v
 }
 
-// mostSoloFlights leaves backends to the rows that share a commit. Where commits are slow, further rows may as well pass through.
+// mostSoloFlights leaves backends to the rows that share a commit.
 func (e *Engine) mostSoloFlights() int { return 1 + int(e.load.flights.Load())/2 }
 
 // ration returns what counts the queue's flights. Fewer solo ones would have no larger commits, so their rows would only wait.
@@ -102,7 +102,10 @@ func (f *flight) soloGroups() (groups []batch.Group[*row]) {
 	}
 	slices.SortStableFunc(rows, func(a, b *row) int { return cmp.Compare(a.shape.ID(), b.shape.ID()) })
 	f.usual /= time.Duration(max(1, len(rows))) // another flight holds a lock for one row's time
-	for i := range slices.Backward(rows) {
+	for i, r := range slices.Backward(rows) {
+		if i == 0 || rows[i-1].shape != r.shape {
+			r.shape.solo.NoteBatch(len(rows), f.began)
+		}
 		groups = append(groups, batch.Group[*row]{Rows: rows[i : i+1 : i+1]})
 	}
 	return groups
@@ -160,7 +163,10 @@ func (f *flight) followOnce(t *table) (sent bool) {
 	took := f.engine.now() - began
 	f.groups = f.groups[:len(f.groups)-len(results)]
 	for i := range results {
-		result, group := &results[i], batch.Group[*row]{Rows: rows[i : i+1 : i+1], Tries: 1}
+		if commit := results[i].Commit; commit > 0 {
+			rows[i].shape.solo.NoteCommit(commit, began+took)
+		}
+		result, group := &results[i].Result, batch.Group[*row]{Rows: rows[i : i+1 : i+1], Tries: 1}
 		if f.measureSolo(result, took/time.Duration(len(results)), f.engine.metrics.soloFollowers); result.End == batch.RolledBack && result.Cause == batch.NoFault {
 			f.groups = append(f.groups, group)
 		} else {

@@ -85,6 +85,7 @@ func TestRowsGoSoloUnlessTheirTimeMayDecide(t *testing.T) {
 			s.awaitStudies()
 			return s.metrics().Since(before).Sum("pgcarpool_solo_rows_total")
 		}
+		var updates, upserts float64 // each has its own trials
 		harness.Eventually(t, "updates and upserts to go solo", func() bool {
 			for _, sql := range []string{
 				"UPDATE guarded SET v = $2, at = now() WHERE k = $1",
@@ -96,7 +97,8 @@ func TestRowsGoSoloUnlessTheirTimeMayDecide(t *testing.T) {
 				}
 			}
 			const update, upsert = "UPDATE stamped SET v = $2 WHERE k = $1", "INSERT INTO stamped (k, v) VALUES ($1, $2) ON CONFLICT (k) DO UPDATE SET v = $2"
-			return solo(update)+solo(update) > 0 && solo(upsert)+solo(upsert) > 0
+			updates, upserts = updates+solo(update)+solo(update), upserts+solo(upsert)+solo(upsert)
+			return updates > 0 && upserts > 0
 		})
 	})
 }

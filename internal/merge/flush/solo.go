@@ -106,9 +106,18 @@ func (b *Backend) mayFollow(r *Row) bool {
 		(told.Followed == 0 || told.Loaded >= b.loaded) && (b.prepared[own] != nil || b.prepared[b.styled[styled{own, r.Style}]] != nil)
 }
 
-// Follow sends as many of job's first rows as may follow, and returns a Result for each. They must have arrived before the leader was sent.
+// Followed is the Result of a follower.
+type Followed struct {
+	Result
+	// Commit is the server's time from its end to the start of the next follower, if both were committed.
+	Commit time.Duration
+
+	began, ended int64 // by the server's clock
+}
+
+// Follow sends as many of job's first rows as may follow, and returns the outcome of each. They must have arrived before the leader was sent.
 // One that has NoFault should go again, in a flush of its own.
-func (b *Backend) Follow(job *Job) []Result {
+func (b *Backend) Follow(job *Job) []Followed {
 	p, lead, rows := &b.program, b.lead, job.Rows
 	if n := slices.IndexFunc(rows, func(r *Row) bool { return !b.mayFollow(r) }); n >= 0 {
 		rows = rows[:n]
@@ -118,7 +127,7 @@ func (b *Backend) Follow(job *Job) []Result {
 	}
 	p.job, p.rows, p.shapes, p.tables = job, rows, p.shapes[:0], p.tables[:0]
 	p.begin()
-	results := make([]Result, len(rows))
+	results := make([]Followed, len(rows))
 	for place := range rows {
 		p.follower(place, lead, &results[place])
 	}
@@ -128,8 +137,10 @@ func (b *Backend) Follow(job *Job) []Result {
 			end = ending{failure: &failure{err: errNotReached}}
 		}
 		over = over || isFatal(end.uncertain) || end.failure != nil && isFatal(end.failure.err)
-		b.judgeFollower(rows[i], end, &results[i])
-		whole = whole && results[i].End == batch.Committed
+		b.judgeFollower(rows[i], end, &results[i].Result)
+		if whole = whole && results[i].End == batch.Committed; whole && i > 0 {
+			results[i-1].Commit = time.Duration(results[i].began-results[i-1].ended) * time.Microsecond
+		}
 	}
 	if whole {
 		b.checked(lead.table)
@@ -146,7 +157,7 @@ func isFatal(err error) bool {
 }
 
 // follower queues one's transaction.
-func (p *program) follower(place int, lead lead, result *Result) {
+func (p *program) follower(place int, lead lead, result *Followed) {
 	r := p.rows[place]
 	r.reset(Stored)
 	r.age, r.place, p.shapes, p.waits, p.customPlans = 0, place, p.shapes[:0], 0, false
@@ -163,7 +174,8 @@ func (p *program) follower(place int, lead lead, result *Result) {
 		if len(p.values) != 2 || len(p.values[0]) != 8 || len(p.values[1]) != 8 {
 			return errMismatch
 		}
-		result.Worked = max(0, time.Duration(binary.BigEndian.Uint64(p.values[1])-binary.BigEndian.Uint64(p.values[0]))*time.Microsecond)
+		result.began, result.ended = int64(binary.BigEndian.Uint64(p.values[0])), int64(binary.BigEndian.Uint64(p.values[1]))
+		result.Worked = max(0, time.Duration(result.ended-result.began)*time.Microsecond)
 		return nil
 	}}, binary.BigEndian.AppendUint64(nil, uint64(p.backend.loaded)), binary.BigEndian.AppendUint64(nil, uint64(lead.now+countsLast.Microseconds())))
 	p.sync()

@@ -121,3 +121,19 @@ func TestFollowersOfATerminatedOneAreNotUncertain(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowersTimeEachOthersCommits(t *testing.T) {
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		s := newSoloist(t, pg)
+		var all []Followed
+		harness.Eventually(t, "rows to follow", func() bool {
+			s.lead.pauseTill = 0
+			s.Flush(s.job(0))
+			all = s.Follow(s.job(0, 0, -1, 0))
+			return len(all) == 4 && all[3].End == batch.Committed
+		})
+		if all[0].Commit <= 0 || slices.ContainsFunc(all[1:], func(f Followed) bool { return f.Commit != 0 }) {
+			t.Errorf("only the first is followed by a stored row, but got %+v", all)
+		}
+	})
+}

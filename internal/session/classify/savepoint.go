@@ -17,6 +17,9 @@ var nesting = regexp.MustCompile(`^(?:(SAVEPOINT)|(RELEASE)(?: SAVEPOINT)?|ROLLB
 
 // NestingOf knows the spellings of psycopg and Django. The savepoint's name keeps its quotes.
 func NestingOf(sql []byte) (kind Nesting, name string) {
+	if len(sql) == 0 || sql[len(sql)-1] != '"' { // which spares each transaction the search
+		return NoNesting, ""
+	}
 	switch match := nesting.FindSubmatch(sql); {
 	case match == nil:
 		return NoNesting, ""
