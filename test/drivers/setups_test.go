@@ -66,7 +66,7 @@ func (s setup) command(t *testing.T) []string {
 	commands := map[string][]string{
 		"go":     {installed(t, "bin", "golang")},
 		"python": {installed(t, "python", "bin", "python"), "clients/python/client.py"},
-		"java":   {"java", "-XX:+UseSerialGC", "-XX:-UsePerfData", "-XX:TieredStopAtLevel=1", "-cp", classPath, "clients/java/Client.java"},
+		"java":   {"java", "-XX:+UseSerialGC", "-XX:-UsePerfData", "-XX:TieredStopAtLevel=1", "-cp", installed(t, "java") + ":" + classPath, "Client"},
 		"node":   {"node", "clients/node/client.js"},
 		"ruby":   {"ruby", "clients/ruby/client.rb"},
 		"php":    {"php", "clients/php/client.php"},
