@@ -2,6 +2,7 @@ package sessions
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,12 +41,17 @@ func startCrowd(t *testing.T, s *stage) *crowd {
 	c := new(crowd)
 	var running sync.WaitGroup
 	var members []*bystander
+	direct := s.direct.Dial(t) // plays each of them in turn
+	defer direct.Close()
 	for i, settings := range bystanders {
-		p := s.connect(t, asIs)
+		p := pair{direct, s.proxied.Dial(t)}
+		if !maps.Equal(p.direct.Params, p.proxied.Params) {
+			t.Fatalf("a bystander's parameters at login are %v, and directly %v", p.proxied.Params, p.direct.Params)
+		}
 		setup := []harness.Step{harness.Query(settings), {harness.Parse("s", fmt.Sprint("SELECT ", i)), harness.Sync()}}
 		s.same(t, "a bystander's setup", p.direct.Do(setup...), p.proxied.Do(setup...))
 		members = append(members, &bystander{p.proxied, fmt.Sprint(i), p.direct.MustQuery(t, leakProbe)})
-		p.direct.Close()
+		direct.MustQuery(t, "DISCARD ALL")
 	}
 	for _, b := range members {
 		running.Go(func() {
