@@ -31,7 +31,8 @@ func TestFunctionReplacedInsideAFlushCommitsNothingAndLeavesNothing(t *testing.T
 			t.Errorf("want three rows of three transactions, after a flush has run the new function; got %s", got)
 		}
 		harness.Eventually(t, "the flush's locks to go", func() bool {
-			return s.count("SELECT count(*) FROM pg_locks, pg_database d WHERE locktype = 'advisory' AND database = d.oid AND datname = current_database()") == 0
+			// Locks with two keys are the node's own: among many nodes, a flush backend keeps one.
+			return s.count("SELECT count(*) FROM pg_locks, pg_database d WHERE locktype = 'advisory' AND objsubid = 1 AND database = d.oid AND datname = current_database()") == 0
 		})
 	}, slices.Concat(fewBackends, harness.OutwaitLocks)...)
 }
