@@ -55,7 +55,7 @@ Tests differ too much for one number: a session script keeps two cores busy, and
 
 Two scripts take 720 s of CPU together, since they hunt a race for a fixed time: `wrong-now-of-a-copied-row-is-later-than-its-commit` and `wrong-listen-in-a-transaction-reorders-notifications-on-19`.
 
-## Whole runs: the target is missed
+## Whole runs after the first pass
 
 | Commit | Other work on the machine | Seconds | Result |
 |---|---|---|---|
@@ -72,6 +72,42 @@ So all nodes and tests together had the weight of one backend. Each now has a se
 Three more trials, side by side on one sample of merging that cost 77 s of CPU: skipping regular expressions that cannot match, 78; that with higher thresholds for `malloc`, 76; and with huge pages too, 74. None was kept.
 
 **Chance failures that remain possible.** Eleven seeds of `TestGeneratedMixtures` and one case of counters fail if the machine holds one of their writes for a second, since that is then refused. No run has shown it.
+
+## A second pass: the cost of a short-lived backend
+
+The suites had grown to 27,000 s of CPU and 940 s. A profile of the whole machine during one run, beside other work, gave 55% to PostgreSQL, 14% to nodes and 8% to idling.
+Of PostgreSQL's share, 17% was page faults, 10% exits and 2.5% forks: the machine began 500 to 800 processes a second. A case of merging had 18 backends.
+Half of their faults were in the heap, and a third in shared memory, which each backend maps anew. `initdb` was 3% of PostgreSQL's share.
+
+We had guessed that the node's catalog queries were 40% of the servers' time. They are about that share of what statements cost, but under a tenth of a case's CPU, so we left them alone.
+
+Earlier trials had drowned in the noise. So variants now ran **at the same time on the same cores**, and two copies of one variant then differ by 1 to 3%.
+The samples are 100 cases of merging and DDL, 70 session scripts, and 49 scripts of known bugs with their servers. Each figure is against the variant without that change, not always with the same others.
+
+| Change | Merging | Sessions | Known bugs |
+|---|---|---|---|
+| A shared server's databases are made and dropped on kept backends; roles are made once; an empty set-up needs no login | -8.5% | -4 to -5% | |
+| `STRATEGY FILE_COPY` on a shared server | -2 to -7% | | |
+| Huge pages for the backends' heaps, by `GLIBC_TUNABLES` | -7 to -12% | -8%, with the row above | -4% |
+| Huge pages for shared memory, by `.ci/hugepages.c` | -3 to -10% | -7.5% | -8% |
+| `GOGC` is 800 for the nodes of merging, and 400 for the tests' own processes | -4% | -5%, but that was with the nodes too | |
+| One direct connection answers for a crowd's six | | -4% | |
+| **Together** | **-25%** (105 s to 79 s, on 16 and 17) | **about -22%**, by adding up | **-11%** |
+
+The Java client is compiled once, not at each start: its tests took 99 s in place of 114. A sample of `test/access`, whose crowds run flat out, gained nothing from huge pages.
+
+- The first pass had found only 4% in the heap's huge pages. With `LD_BIND_NOW=1` the kernel's counter showed that glibc 2.36 asks for none; we did not find out why. Look at `thp_fault_alloc` before believing a trial.
+- PostgreSQL's own `huge_pages` needs pages reserved for the whole machine, which CI should not do to its host. Hence the preloaded library. Where the kernel refuses, pages stay small and only the gain is lost.
+- A collection costs a short-lived node more than its marking: on a busy machine the background sweeper took a tenth of its CPU.
+
+| Tried, and not kept | Result |
+|---|---|
+| `GOMAXPROCS` 4 or 2; `io_method=sync`; `wal_level=minimal`; no autovacuum; other sizes of `shared_buffers`; `LD_BIND_NOW`; an exit that skips the libraries' destructors | Within the noise, or under 6% in one trial and nothing in the next |
+| `max_connections` of 300 or 400 | -5% of sessions, but nothing once shared memory has huge pages, in merging. A node's default budget follows it |
+| Never dropping a database | Six times the CPU with twenty tests at once |
+
+**Two chance failures, found on the way.** Two tests waited until no advisory lock was left in their database. But a node that sees eight or more on its server posts a bulletin, which is such a lock, after a slow flush.
+With twelve tests at once on a busy machine one of them failed in 6 of 6 runs. They now count only locks with one key, which is the kind that they take, and it failed in none of 6.
 
 ## A chance failure that was a bug
 
