@@ -17,6 +17,9 @@ Each time is one run of 300 on a busy machine. The attempt would have passed the
 No look from outside can close that window. Afterwards the body is a dead row, and the setting has the flag `GUC_NO_SHOW_ALL`, so only its name finds it.
 What is left is to keep the backend for every client whose check fails, which refused two thirds of a new node's clients.
 
+So no proxy that shares backends can be right here, but one could refuse. The server shows that a backend has loaded a definition, and that some function or constraint has changed meanwhile. It does not show whether that was one change or two.
+A node would have to end, or pin for good, each client whose transaction overlaps a migration of functions or constraints, to protect one whose setting is named only by code that lived for a moment. We keep the bug, and list it.
+
 ## `remote_apply` set by code that is not proved
 
 Case: `limit-unproved-remote-apply-skips-without-waiting-for-replay`, which also shows that a direct connection does not wait. The level ends with its transaction. A simple Query has no place to ask for it before that, and a deferred trigger runs behind any such place.

@@ -26,3 +26,6 @@ a body that is replaced later, and the statistics of the table itself under an u
 
 The planner can run a function if it is inlined, has a computed default, or is immutable and has no column as a whole argument. Such a one must be proved to only compute, and all the others are watched by name.
 A table's version now covers its statistics on expressions, the parents of its partitions' own keys, and all parents' partitions. So a child of over 200 partitions sends a batch again after an `ANALYZE` of one, as such a table itself does.
+
+**A read runs checks too.** Case: `leak-read-runs-a-function-in-its-tables-check`. We had taken it that the planner simplifies only the checks of partitions and heirs. It does so for any table in a `UNION ALL`, and for all under `constraint_exclusion = on`.
+To prove a read with all of its table's checks would pin the readers of a table whose check has a function in another language. So it is proved only with the calls that the planner can run, by the rule above.

@@ -58,6 +58,8 @@ CREATE TRIGGER x BEFORE UPDATE OR TRUNCATE ON grandchild EXECUTE FUNCTION fire()
 -- Defaults, checks, policies and indexes
 CREATE TABLE defaulted (a bool DEFAULT bad());
 CREATE TABLE checked (a int CHECK (bad()));
+CREATE TABLE anchored (a int CHECK (liar(a)));
+CREATE TABLE folded (a int CHECK (liar(1) AND a > 0));
 CREATE TABLE generated (a int, b bool GENERATED ALWAYS AS (liar(a)) STORED);
 CREATE TABLE guarded (a int);
 CREATE POLICY x ON guarded USING (bad());
@@ -66,7 +68,9 @@ CREATE INDEX ON indexed (a) WHERE liar(a);
 CREATE TABLE conditional (a int);
 CREATE TRIGGER x BEFORE UPDATE ON conditional FOR EACH ROW WHEN (bad()) EXECUTE FUNCTION suppress_redundant_updates_trigger();
 CREATE TABLE identified (id int GENERATED ALWAYS AS IDENTITY);
-? plain | TABLE defaulted; UPDATE defaulted SET a = true; TABLE checked; TABLE generated; INSERT INTO conditional VALUES (1)
+? plain | TABLE defaulted; UPDATE defaulted SET a = true; TABLE anchored; TABLE generated; INSERT INTO conditional VALUES (1)
+? owner | TABLE folded
+? owner | TABLE checked
 ? owner | INSERT INTO defaulted DEFAULT VALUES
 ? owner | UPDATE defaulted SET a = DEFAULT
 ? owner | CREATE TEMP TABLE u (LIKE defaulted INCLUDING ALL)
