@@ -94,7 +94,8 @@ The samples are 100 cases of merging and DDL, 70 session scripts, and 49 scripts
 | One direct connection answers for a crowd's six | | -4% | |
 | **Together** | **-25%** (105 s to 79 s, on 16 and 17) | **about -22%**, by adding up | **-11%** |
 
-The Java client is compiled once, not at each start: its tests took 99 s in place of 114. A sample of `test/access`, whose crowds run flat out, gained nothing from huge pages.
+The Java client is compiled once, not at each start: its tests took 99 s in place of 114. Cases and scripts with a server of their own copy a cluster: two samples rich in those took 136 s in place of 158.
+A sample of `test/access`, whose crowds run flat out, gained nothing from huge pages.
 
 - The first pass had found only 4% in the heap's huge pages. With `LD_BIND_NOW=1` the kernel's counter showed that glibc 2.36 asks for none; we did not find out why. Look at `thp_fault_alloc` before believing a trial.
 - PostgreSQL's own `huge_pages` needs pages reserved for the whole machine, which CI should not do to its host. Hence the preloaded library. Where the kernel refuses, pages stay small and only the gain is lost.

@@ -22,6 +22,7 @@ type Postgres struct {
 var (
 	findInstalls  = sync.OnceValues(localpg.Find)
 	sharedServers sync.Map // localpg.Install to func() (*Postgres, error)
+	originals     sync.Map // the same, for StartCopy
 )
 
 // Installs lists the installed versions of PostgreSQL, newest first.
@@ -98,6 +99,28 @@ func StartPostgres(t testing.TB, options localpg.Options) *Postgres {
 	Must(t, err)
 	t.Cleanup(func() { Must(t, pg.Stop()) })
 	return pg
+}
+
+// StartCopy is StartPostgres without the cost of initdb. All copies of an install have one system identifier, so a node must meet only one.
+func StartCopy(t testing.TB, options localpg.Options) *Postgres {
+	t.Helper()
+	takeSlot(t)
+	create, _ := originals.LoadOrStore(options.Install, sync.OnceValues(func() (*Postgres, error) {
+		pg, err := startPostgres(localpg.Options{Install: options.Install})
+		if err != nil {
+			return nil, err
+		}
+		atExit(pg.Stop)
+		return pg, pg.Shutdown()
+	}))
+	original, err := create.(func() (*Postgres, error))()
+	Must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	defer cancel()
+	server, err := original.Copy(ctx, options)
+	Must(t, err)
+	t.Cleanup(func() { Must(t, server.Stop()) })
+	return &Postgres{Server: server}
 }
 
 func startPostgres(options localpg.Options) (*Postgres, error) {

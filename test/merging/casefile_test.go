@@ -67,7 +67,7 @@ type testCase struct {
 func (c testCase) stage(t *testing.T, pg *harness.Postgres) *stage {
 	t.Helper()
 	if c.serial {
-		pg = harness.StartPostgres(t, localpg.Options{Install: pg.Install, CPUs: anyCPU(t), Settings: map[string]string{"fsync": "off"}})
+		pg = harness.StartCopy(t, localpg.Options{Install: pg.Install, CPUs: anyCPU(t), Settings: map[string]string{"fsync": "off"}})
 	}
 	return newStage(t, pg, c.schema, slices.Concat(fewBackends, harness.OutwaitLocks, c.flags)...)
 }

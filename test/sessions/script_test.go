@@ -67,7 +67,7 @@ func (sc script) server(t *testing.T, install localpg.Install) *harness.Postgres
 	if !sc.undisturbed {
 		return harness.Shared(t, install)
 	}
-	return harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"autovacuum": "off", "fsync": "off"}})
+	return harness.StartCopy(t, localpg.Options{Install: install, Settings: map[string]string{"autovacuum": "off", "fsync": "off"}})
 }
 
 type line struct {

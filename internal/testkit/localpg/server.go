@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"syscall"
@@ -53,6 +54,17 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	return create(ctx, options, func(s *Server) error {
 		return s.run(ctx, "initdb", "--pgdata", s.DataDir(), "--username", Superuser,
 			"--auth", "trust", "--encoding", "UTF8", "--locale", "C", "--no-sync")
+	})
+}
+
+// Copy starts a server on a copy of the files of s, which must be shut down. It has s's install and system identifier.
+func (s *Server) Copy(ctx context.Context, options Options) (*Server, error) {
+	options.Install = s.Install
+	return create(ctx, options, func(copied *Server) error {
+		if out, err := exec.CommandContext(ctx, "cp", "-a", s.DataDir(), copied.DataDir()).CombinedOutput(); err != nil {
+			return fmt.Errorf("copy %s: %w\n%s", s.DataDir(), err, out)
+		}
+		return nil
 	})
 }
 
