@@ -57,7 +57,7 @@ The manual has the first, lower figures.
 | A call | 10.6, 8.5, 11.6 | 16.7, 15.4, 14.2 |
 
 - **The reference row has lost most of its lead.** It had been a sixth ahead of the release, and is now 5% ahead in the one quiet pair. We did not find out whether that is the host or a change.
-- **Explicit transactions are 10 to 20% slower than in the release,** in all three turns. Direct connections were up to 17% slower in those turns too, so over direct it is 4 to 16%. They had been level. The cause is not traced; each check now also reads a bookmark.
+- **Explicit transactions are 10 to 20% slower than in the release,** in all three turns. Direct connections were up to 17% slower in those turns too, so over direct it is 4 to 16%. They had been level. The cause was [the judging of late writes](slower-transactions.md).
 - **Beside PgBouncer 1.26.2,** on a quiet machine, three loads did worse than on the earlier build: an insert in a transaction 0.74 against 0.83, the gateway 0.70 against 0.76, and a call 0.42 against 0.53. The runs were shorter, and those builds did not take turns.
 
 `800e7e40` and `21c3f8a0` then took three turns, with clean audits. The reference row ran at 175, 207 and 220 thousand a second, against 210, 182 and 217. So it has not changed, and the lost lead above was probably the host's doing.

@@ -77,4 +77,4 @@ A budget of 24 for each node was worse, at 24,000 a second against 37,000: zones
 
 Seed 5 cost the primary 898 µs a task, against 1,714 directly. Leases had 72% of that, nearly all for the task's last transaction, and flushes 28%.
 That transaction takes four round trips and a commit, and its own statements, commit and protocol were 51%, or 450 µs. With 200 for its merged writes, that seed's limit is about 2.6 times by CPU. Seeds with more appends for each task have a higher one.
-No design was built for the workers alone: an open transaction cannot merge, so only cheaper leases can help.
+An open transaction cannot merge, so only cheaper leases can help. [Two designs for them](slower-transactions.md#the-workers) gained little.

@@ -55,3 +55,23 @@ Rows that had waited a second also went back to their sessions, to be judged lat
 They can still fall behind on a saturated server, and are [the likely cause of a worse tail](mixed-application.md#at-full-size).
 
 They count as passed, since they share no commit. As for any flush, a cancel does not stop a row that was sent, and a backend that is lost in silence leaves up to eight uncertain.
+
+## Where it lost
+
+All of that was measured with quick commits and hundreds of clients. A PL/pgSQL call on a quiet machine with a real disk was slower solo than passed through. Thousand calls a second, in three turns, with 8 cores for the server and 32 backends:
+
+| Design | 1,000 clients | 40 clients |
+|---|---|---|
+| Passed through | 17.6, 14.7, 14.4 | 16.5, 14.1, 14.6 |
+| Solo, as above | 14.1, 13.5, 12.2 | **7.5, 6.5, 6.7** |
+| With 18 flights and not 10 | 17.9, 14.8, 15.7 | 8.5, 7.3, 8.4 |
+| Rows beyond the next flight pass through, while a commit takes three times a row's work ([patch](solo-overflow.patch)) | 17.8, 14.7, 14.6 | 8.0, 6.6, 7.1 |
+
+Ten backends committed one row after another while the others idled. Nor did the server save anything: a row cost it 382 to 449 µs against 321 to 406, since a backend that sleeps in each commit is not warm.
+The overflow hardly began with 40 clients, probably since the leader's check counts as work in a small flight. And on busy cores six clients lost even with quick commits: 2 to 4 thousand against 7 to 10.
+
+So each shape now has **trials.** If three quarters of 32 commits take over 200 µs, or as many flights have fewer than 12 rows, its rows pass through for a second, and then for twice as long each time, up to a minute.
+We first timed commits in the node, which took a busy machine for a slow disk. They are now timed by the server's clock, from one follower's end to the next one's start.
+
+With that rule alone the mixed application's p99 rose in each of three seeds, from 331, 1,325 and 667 ms to 907, 1,558 and 839, at about the same rate. Its server is saturated, and a lease waits for a core at each round trip.
+So the pause does not hold while an empty request waits for a millisecond. The rule has unit tests; that the node applies it is shown only by the figures here.
