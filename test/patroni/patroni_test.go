@@ -223,8 +223,10 @@ func judge(t *testing.T, f fault, w *workload.Workload, log *record.Log, struck,
 			}
 			inTransaction := w.Row(record.NewToken(c.ID, n), a.Due).InTransaction
 			kind := fmt.Sprint(a.Outcome, " with ", a.Code, map[bool]string{true: " in a transaction"}[inTransaction])
-			misled := a.Code == record.CodeOf("57P01") && campaign.SawBefore(w, &c, n, nil) >= lastCommit
-			if failures[kind]++; f.planned || a.Code != record.CodeOf("08007") && a.Code != record.CodeOf("08006") && !inTransaction && !misled {
+			saw := campaign.SawBefore(w, &c, n, nil)
+			misled := 0 < lastCommit && lastCommit <= saw && saw < promoted
+			explained := a.Code == record.CodeOf("08007") || a.Code == record.CodeOf("08006") || a.Code == record.CodeOf("57P01") && (inTransaction || misled)
+			if failures[kind]++; f.planned || a.Done < struck || !explained {
 				t.Errorf("a statement was %s: %+v", kind, a)
 			}
 			lost++
