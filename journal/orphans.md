@@ -76,11 +76,11 @@ The server shows an ordinary role only a session's process ID, role, database, `
 | Mark | Why not |
 |---|---|
 | `application_name` | It is the client's, which can read it and set it |
-| An advisory lock in each backend | A client that looks for its own locks in `pg_locks` finds one that it never took, and its code can drop it. So it trades a remote wrong answer for a plain one, and still misses pinned clients. For the same reason it could not spare a stranger's older statement |
+| An advisory lock in each backend ([patch](mark-each-backend.patch)) | Built, and the case was right. But a client that counts its own advisory locks in `pg_locks` got 1 where a direct one gets 0, with no fault at all. And dynamic SQL dropped the mark, which opens the hole again |
 | Locks on the node's own backend, which name the others | They end with the node |
 | A further backend that keeps such locks and outlives the node | It must never rest, since it would then read the end of its socket. So it cannot be told of a new backend before that is used |
-| A row or a role's setting with the process IDs | A commit for each login, in a database that the node only serves |
+| A role's setting with the process IDs | It would be exact, and I timed it. With 10,000 backends each login rewrites one row for 4.5 ms and 61 KB of log, and all nodes take turns at that. So a failover's logins would last up to 45 s. A row for each node needs an object in a database that the node only serves |
 | Idle timeouts that the node keeps renewing | They are the client's settings too, and a paused node would lose its transactions |
 | None: suspect every idle session that is older than the node | Every pause would fail beside a direct client's pool, or another node's |
 
-These were weighed on paper. So no proxy that leaves its clients' sessions as they are can be right here, or refuse only here. The row was never confirmed, so a switchover that loses it loses nothing that a client was told of.
+The others were weighed on paper. The orphan may be all that is left of its node, so a mark is either in a session that its client can read and change, or stored in the database. No proxy that does neither can be right here, or refuse only here. The row was never confirmed, so a switchover that loses it loses nothing that a client was told of.
