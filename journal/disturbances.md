@@ -39,6 +39,24 @@ Seed 6 at 120,000 rows/s, in three rounds. Only the second had a quiet host.
 
 The sweeps stay, at about 8 ms each. A transaction during which a relation changed may have met a trigger that came and went, and nothing shows that only statistics were written.
 
+## A large table's ANALYZE, and a new partition
+
+The aim is a p99 of 100 ms in the worst quarter of a second. A quiet machine with 32 cores, three nodes, 4,000 clients and 70,000 rows/s; one run each, with clean audits and the full rate.
+
+    carpoolbench run --no-ceiling --rate 70000 --warm-up 4s --every 250ms, and
+      --duration 6s --prefill 5000000 --event analyze
+      --duration 5s --form daily --disturb attach --read-back 0 --pg-setting max_locks_per_transaction=512
+
+| | Worst p99 of each event, ms | Between them | |
+|---|---|---|---|
+| `ANALYZE` of 5 million rows, of which it samples as many as of any larger table | 24 in the whole run | 8 to 13 | Met |
+| A partition is attached to 8, each second | 71, 53, 86, 67, 65 | 6 to 11 | Met |
+| The same to 400 (`daily400`) | 134, 159, 136, 155, 133 | 6 to 9 | **Missed** |
+
+Nothing collapses: each backlog has gone within half a second. The server's log shows what the wait is. A flush's check fails, its backend compares the table's version, a study reads the table, and the backend takes a new stamp.
+Each of those reads all partitions, and the next follows it. With 400, a version takes 4 ms of CPU and a reading 11, and one node made 28 and 7 of them for each new partition. Sessions' look-ups took as much as the versions.
+Two designs were built [earlier](cliffs.md#what-is-left): rows that run alone meanwhile, and rows that wait for the study. To read only what has changed would be the next.
+
 ## Checkpoints, and how fast a backlog drains
 
 In a checkpoint's first moments the server's time for a flush grows from 5-10 ms to 19-31, and its commit from 2-3 to 5-10 (p90). The pages that need an image are the rows' own, so a node cannot make them fewer.

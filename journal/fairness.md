@@ -52,3 +52,19 @@ A quiet machine with 32 cores, PostgreSQL 18 on eight of them, its log on the di
 
 At 70,000 rows a second a quiet insert's p99 is 1.7 times its own, by either way. At full speed it is 2.9 times through the node, and **2.6 times directly.** So the target of 2 is missed on the server, and no order of work in the node can meet it.
 Only holding the flood back would, at up to 40% of the main job's rate. We did not build that. The commit's share was still not timed apart.
+
+## A tenant's and a role's flood
+
+The same machine, two runs each of `carpoolbench tenancy --rounds 1 'flood-tenant --quiet 60 --warm-up 2s --duration 4s'`, and of `flood-role`. The quiet clients here share a process with the flood's, and 2% of their requests are reads and transactions, which can set the p99.
+
+| The quiet clients' p50 and p99, ms | Alone | Beside the flood | Ratio of the p99s | The flood, thousand rows a second |
+|---|---|---|---|---|
+| A tenant's | 1.7, 3.5; 1.4, 3.1 | 2.4, 9.9; 1.8, 13.0 | 2.8; 4.2 | 125; 142 |
+| A role's | 1.6, 3.6; 1.5, 3.2 | 2.6, 14.5; 3.1, 18.5 | 4.0; 5.9 | 124; 123 |
+
+**Both are missed,** by as much as a table's flood is by this method (3 to 6 times). The median is 1.3 to 2.1 times its own, and no request went unserved. No direct client ran beside these.
+
+## What stops it
+
+Two designs were built, quiet queues and a bound on a queue's flushes, and [three more](overload.md#whose-delay-it-is) for a node whose own cores are full. The first is kept.
+The least that any node could reach is a direct client's 2.6 times, so the target needs a flood that is held back, and the main job's rate would pay for it.

@@ -49,6 +49,19 @@ A quiet machine with 32 cores, PostgreSQL 18 on eight of them; `carpoolbench ten
 The hundred nodes were measured without converting, and their rival with it. Each has four backends, and its zones evict each other's session backends until it [begins to lend](lent-backends.md#when-to-lend).
 We believe that the backlog from those logins is the miss, but have not measured a later time.
 
+Nodes now lend at once, and make about 300 logins with any zones. On the same machine, from the 9th to the 15th second, in turn:
+
+    carpoolbench tenancy --rounds 1 'zones --proxies 100 --beside nothing --warm-up 9s --duration 6s --zones 3'
+
+| 100 nodes | p99 with three zones, ms | With one | Ratio | |
+|---|---|---|---|---|
+| First pair | 2,947 | 124 | 24 | The first run, whose host took half a core, was still working off its cold start |
+| Second | 118 | 101 | 1.16 | |
+| Third | 103 | 93 | 1.10 | |
+
+So the target of 1.5 is met in two runs of three. An earlier pair had 143 and 65, but the host took four cores in only the first of those. A row costs the server 99 to 106 µs against 97.
+What is left is the cold start: a hundred nodes answer under half of the load for 1 to 2 s with any zones, and did for 6 s in the run that missed. Times as local text were not measured again.
+
 | `zones-local`, saturated on three nodes, three runs | Thousand rows a second | Server's µs a row | p99, ms |
 |---|---|---|---|
 | A statement for each zone | 108 to 111 | 33 to 35 | 72 to 76 |

@@ -48,6 +48,16 @@ A process there may have 20,000 open files, so the first pair has half the nodes
 The limit for the p50 is the clients over the rate, so the typical row now waits only for its turn. The slowest are those whose node was unlucky with the tickets, since nothing keeps them in order.
 An earlier run of the first column, with no cores taken, had 57,500 rows/s at 55 µs.
 
+A stalled standby and a stalled node under 24 nodes, with 360 rows a flush, left clean audits. Flushes had their size again 2 s after the stall.
+
+## A cold start's tail
+
+Those runs showed another cliff: some clients waited 8 to 17 s after a cold start. On an overloaded server a node's first study takes over a second, which is all that a `Parse` or a row waited for it.
+Hundreds then queued for the node's one session backend, at two round trips each, and stayed there when the plan had come. They now wait a further `study-wait` for each eight of them that a backend would have to serve, and eight at most.
+
+We first did so only for rows, which gained nothing by itself (a p99 of 6.7 and 6.0 s against 7.8 and 5.5). The server's log then showed that the queue was of `Parse` messages.
+With both, the p99 of the first 5 s was 2.3 and 2.9 s, against 6.6 and 10.0 in turn. That is 24 nodes with 9,600 clients, 100 connections and a round trip of 8 ms, all on four busy cores.
+
 ## What stands in the way
 
 A profile of 24 nodes with 225 rows a flush gave the rows' own statement half of the server's 40 µs. The statements around them and the commit took a fifth, reads and transactions a sixth, the nodes' polls a tenth, and replays 6%.

@@ -20,8 +20,14 @@ func (c *Client) Describe(sql []byte, declared []uint32, proof Proof, inPause fu
 	e := c.engine
 	asked := e.now()
 	c.waiter.begin(asked, e.config.Limits.StudyWait) // it soon leaves the waiting to the server
-	outlastsPause := func(stop *Result) bool {
+	e.studies.describing.Add(1)
+	defer e.studies.describing.Add(-1)
+	waitsOn := func(stop *Result) bool {
 		now := e.now()
+		if stop == stopOverdue && !e.server.down() && !e.server.paused() && now < asked+e.crowdPatience(e.studies.describing.Load(), e.config.Limits.StudyWait) {
+			c.waiter.restart(now, e.config.Limits.StudyWait)
+			return true
+		}
 		if stop != stopOverdue || now >= asked+inPause() || !e.server.paused() {
 			return false
 		}
@@ -39,14 +45,14 @@ func (c *Client) Describe(sql []byte, declared []uint32, proof Proof, inPause fu
 		if now := e.now(); stop == stopOverdue && c.waitsInLine(t.studying(), now) {
 			c.waiter.restart(now, e.config.Limits.StudyWait)
 			continue
-		} else if outlastsPause(stop) {
+		} else if waitsOn(stop) {
 			continue
 		} else if !c.mayDescribe(t, v) {
 			return nil
 		}
 		if stop := c.confirm(t, v, asked); stop == nil {
 			return v.description
-		} else if stop != stopToReplan && !outlastsPause(stop) {
+		} else if stop != stopToReplan && !waitsOn(stop) {
 			return nil
 		}
 	}

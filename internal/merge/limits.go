@@ -11,7 +11,7 @@ import (
 
 // Limits are the times after which merging takes the server to be slow or blocked, and merges less. None changes an answer.
 type Limits struct {
-	StudyWait time.Duration `name:"study-wait" default:"1s" help:"Time that an insert of a new form waits for its plan. After that it runs alone. Behind many other new forms it waits its turn, for up to half of park-timeout."`
+	StudyWait time.Duration `name:"study-wait" default:"1s" help:"Time that an insert of a new form waits for its plan. After that it runs alone. Behind many other new forms, or in a crowd that would queue for backends, it waits for up to half of park-timeout."`
 	LockWait  time.Duration `name:"flush-lock-wait" default:"25ms" help:"Time that a flush usually waits for a lock, before the row that needs it is left to wait alone. The other rows of the flush wait as long."`
 	Statement time.Duration `name:"flush-statement-timeout" default:"800ms" help:"Time after which a statement of a flush is rolled back, and its rows go again in smaller batches. Keep it below the server's deadlock_timeout."`
 	SlowFlush time.Duration `name:"slow-flush" default:"25ms" help:"Time on the server from which a flush counts as slow. Its tables then stop sharing commits, and batches are cut so that none takes much over three times this."`
