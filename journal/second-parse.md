@@ -104,4 +104,5 @@ Going by the text would end clients whose function compares a date with `'1970-0
 | `ANALYZE` of its table, as autovacuum runs it | Later | 1577890800 |
 
 But here the server tells the node that the word is a time, and the error makes drivers prepare again. So a query is now refused as a write is, and so is an unnamed statement that is bound again on another backend.
+The server is not asked about that one, and our first form refused `'Buy now'`. It now takes the word alone, and not cast to a text.
 The price: past the spare pins, a driver that keeps such a query fails at every second use, until it is written with `now()`.

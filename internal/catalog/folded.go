@@ -12,7 +12,7 @@ import (
 // and the output of floats and bytea. See journal/bugs/index-kept-the-first-writers-zone.md.
 
 // PlannedPattern matches all trees for which FoldsSetting holds, and those that use a function or domain that is not built in. Simplifying any other leaves nothing.
-const PlannedPattern = `(funcid|resulttype) [0-9]{5}|(const|result)type (142|1184|1266|4072) |COERCEVIAIO|funcid 1282 `
+const PlannedPattern = `(funcid|resulttype) [0-9]{5}|(const|result)type (142|1184|1266|2275|4072) |COERCEVIAIO|funcid 1282 `
 
 var (
 	styledTypes = []uint32{pgtype.XMLOID, pgtype.TimestamptzOID, pgtype.TimetzOID, pgtype.JSONPathOID}
@@ -20,7 +20,7 @@ var (
 	stylelessCalls = []uint32{1158, 1967}
 )
 
-const quoteIdentOID = 1282
+const quoteIdentOID, cstringOID = 1282, 2275
 
 // part is what is known of a piece of a tree.
 type part struct {
@@ -38,8 +38,7 @@ func readPart(n *Node) (p part) {
 		oid := n.Number()
 		return part{styled: slices.Contains(styledTypes, oid), printed: oid > 1 && !isPrintedAlike(oid)}
 	}
-	function := n.Get("funcid").Number()
-	args, varying, givenStyle := n.Get("args"), map[*Node]bool{}, false
+	args, varying, given := n.Get("args"), map[*Node]bool{}, part{} // given is of the arguments that are constant
 	for _, item := range n.Items {
 		inner := []*Node{item}
 		if item == args {
@@ -47,7 +46,9 @@ func readPart(n *Node) (p part) {
 		}
 		for _, node := range inner {
 			its := readPart(node)
-			varying[node], givenStyle = its.varies, givenStyle || item == args && its.styled && !its.varies
+			if varying[node] = its.varies; item == args && !its.varies {
+				given.styled, given.printed = given.styled || its.styled, given.printed || its.printed
+			}
 			p = part{p.varies || its.varies && node.Field != "result", p.styled || its.styled, p.printed || its.printed, p.folds || its.folds}
 		}
 	}
@@ -56,16 +57,25 @@ func readPart(n *Node) (p part) {
 		p.varies = true
 	case "COALESCEEXPR", "CASEEXPR":
 		p.varies = varying[n.Get("arg")] || len(args.Items) > 0 && varying[args.Items[0]]
-	case "BOOLEXPR":
+	case "BOOLEXPR", "ROWEXPR":
 		p.varies = !slices.ContainsFunc(args.Items, isConstant)
 	case "COERCEVIAIO":
 		p.folds = p.folds || !p.varies && p.printed
 	case "FUNCEXPR", "OPEXPR":
-		clock := len(args.Items) == 0 && n.Get("funcresulttype").Number() == pgtype.TimestamptzOID && function < FirstUserOID
-		p.varies = clock || p.varies && !slices.ContainsFunc(args.Items, isNull)
-		reads := p.styled && !slices.Contains(stylelessCalls, function) || function == quoteIdentOID
-		p.folds = p.folds || reads && !p.varies || givenStyle && function >= FirstUserOID // which may be inlined
+		p = readCall(n, p, given)
 	}
+	return p
+}
+
+// readCall takes what is known of all of a call's parts, and of its constant arguments.
+func readCall(n *Node, p, given part) part {
+	function, result, args := n.Get("funcid").Number(), n.Get("funcresulttype").Number(), n.Get("args").Items
+	own := function >= FirstUserOID // it may be inlined, and then compute with its constants, or return one
+	clock := len(args) == 0 && result == pgtype.TimestamptzOID && !own
+	p.varies = clock || p.varies && !slices.ContainsFunc(args, isNull)
+	reads := p.styled && !slices.Contains(stylelessCalls, function) || function == quoteIdentOID || result == cstringOID
+	p.folds = p.folds || reads && !p.varies || own && given.styled
+	p.varies = p.varies && (!own || !given.printed)
 	return p
 }
 

@@ -71,6 +71,9 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 	if under&cached != 0 && (w.under&cached != 0 && (f.body != nil || f.Tree != "") || f.Defaults != "" && f.Language != "c" || f.mayVanish(args)) {
 		w.Kinds |= KeepsTypes
 	}
+	if under&cached != 0 && f.outline.folds { // in a default, which is folded with its caller
+		w.Kinds |= KeepsTypes | KeepsStyle
+	}
 	if w.inDomain() && f.Restricted && f.Language != "c" {
 		w.Kinds |= KeepsRight
 		include(&w.rights, Right{f.OID, true, w.roleUnder(under)})

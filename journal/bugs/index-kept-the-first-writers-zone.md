@@ -22,4 +22,6 @@ A backend that has opened the table then serves only clients with the same setti
 We first thought of listing the functions. It goes by types instead: any constant computed from a `timestamptz`, `timetz`, JSON path or XML, or printed from more than a plain number or text.
 A column hides nothing if the planner can drop it, as from `coalesce('a', col)`. `col AT TIME ZONE 'UTC'`, a comparison with a constant time, and `to_timestamp(0)` still merge.
 
+A second reader tried 30 more expressions, and found four ways past it: an output function called by name, a column that an inlined function or a field of a row drops, and an argument's default. Those are in the case now.
+
 **Not covered.** A SQL function whose body is a string, and is inlined, counts only if it has a string that may be a time. One that prints a constant float would be missed. Such a function is not immutable, and its index is wrong for direct clients too.

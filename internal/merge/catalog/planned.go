@@ -67,7 +67,7 @@ func (f Function) runsIn(e Expression) bool {
 
 func (f Function) onlyComputes() bool {
 	k := f.Work
-	if k == nil || k.Refusal.Why != "" {
+	if k == nil || k.Refusal.Why != "" || f.ComputesDefault {
 		return false
 	}
 	keeps := k.Kinds.Has(plain.KeepsTypes) || k.Has(plain.Folds) || k.Has(plain.HoldsStyle) && !f.Inlined // and no flush would tell the backend's next user

@@ -21,7 +21,7 @@ func (b *builder) vetKept() {
 			b.note(refuse("Transform the value beforehand.", "it calls ST_Transform, whose projections a backend keeps"))
 		}
 		keeps := func(e catalog.Expression) bool {
-			return f.Inlined && slices.Contains(decimal(e.Calls), f.Asked) || f.Volatility == catalog.Immutable && slices.Contains(decimal(e.Folded), f.Asked)
+			return (f.Inlined || f.ComputesDefault) && slices.Contains(decimal(e.Calls), f.Asked) || f.Volatility == catalog.Immutable && slices.Contains(decimal(e.Folded), f.Asked)
 		}
 		for _, e := range b.Table.Expressions {
 			if f.Coded && keeps(e) && (strings.HasPrefix(e.Place, "index ") || e.Place == "the partition key") {

@@ -17,9 +17,10 @@ func DeclaresNow(sql []byte, d sqltext.Dialect) bool {
 type ClockLiteral struct {
 	Now bool // the word is 'now'
 
-	typed bool // by the text, as a date or time
-	token sqltext.Token
-	value []byte
+	typed   bool // by the text, as a date or time
+	textual bool // or as a text
+	token   sqltext.Token
+	value   []byte
 }
 
 // ClockLiterals returns those of a text.
@@ -34,12 +35,21 @@ func ClockLiterals(sql []byte, d sqltext.Dialect) (literals []ClockLiteral) {
 		}
 		if c.take("::") || c.take("as") {
 			c.take("pg_catalog", ".")
-			l.typed = c.atTimeType()
+			after := c
+			after.advance()
+			l.typed, l.textual = c.atTimeType(), (c.is("text") || c.is("varchar")) && !after.is("[")
 		}
 		l.Now = bytes.Contains(bytes.ToLower(value), []byte("now"))
 		literals = append(literals, l)
 	}
 	return literals
+}
+
+var loneNow = regexp.MustCompile(`(?i)(^|[{\[(,])[\s"]*now[\s"]*($|[}\]),])`)
+
+// MayBeNow reports whether its text leaves it open that the server reads the literal, or an element of it, as the present time.
+func (l ClockLiteral) MayBeNow() bool {
+	return l.Now && l.typed || !l.textual && loneNow.Match(l.value)
 }
 
 var timeDigits = regexp.MustCompile(`\d[-/.:]\w+[-/.:]\d|\d:\d|\d{6}|[a-zA-Z]{3}\W+\d+\W+\d|\d\W*[a-zA-Z]{3,9}\W*\d`)

@@ -202,10 +202,10 @@ func (c *Carrier) passedTime(name []byte, st *prepared.Statement) (why string, e
 		return "", nil
 	}
 	literals := classify.ClockLiterals(st.SQL, c.dialect())
-	if slices.ContainsFunc(literals, func(l classify.ClockLiteral) bool { return l.Now }) {
+	if slices.ContainsFunc(literals, func(l classify.ClockLiteral) bool { return l.Now && !reused || l.MayBeNow() }) {
 		return "it would read a later 'now' than that of its Parse", nil
 	}
-	if len(literals) == 0 {
+	if !slices.ContainsFunc(literals, func(l classify.ClockLiteral) bool { return !l.Now }) {
 		return "", nil
 	}
 	zone, _ := st.Parsing.Get("TimeZone")
