@@ -567,3 +567,17 @@ A model that did not write these read each against the old one, and ran the two 
 | `loss-unread-guard-that-was-held-lets-an-older-write-win` is fixed, with `--max-hold 1s` | Stricter: a refused call must have no effect, and only 40001 may refuse. The direct run that went had judged nothing. As before, a node that refused all held calls would pass |
 | `loss-unread-code-that-was-held-meets-under-a-rounded-time` has its function in another language | The same demands. **Weaker,** in step with the product: a held `EXECUTE` of a table's text is now refused even where no key has a time, which this case had forbidden |
 | `late.sql` calls its language `plv8` in place of `other` | As strict for a known language. An unknown one is now always late, and has a line that says so |
+
+## Changed with the trials of solo rows, the wait for late packets, and cheaper tests
+
+A model that did not write these read each against the old one. It did not run them.
+
+| Change | Verdict |
+|---|---|
+| `TestRowsGoSoloUnlessTheirTimeMayDecide` sums its solo rows over the passes | As strict: each of the two must still go solo, and the three others never |
+| Two tests wait only for advisory locks with one key to go | As strict: they take no other kind |
+| One direct connection answers for the crowd's six clients, with `DISCARD ALL` between | As strict: no setting that the probe reads outlives that |
+| Roles are made once, databases are copied by file, and servers get huge pages | No demand changed |
+| Two cases of a killed node's commit in a pause block it by an advisory lock | As strict: `PAUSE` must succeed, and no row may follow |
+| `wrong-killed-nodes-kernel-resends-a-commit-in-a-pause` lets `PAUSE` fail | **Weaker,** in step with the product, but only with 55000 that names the backend, and it must succeed afterwards. No row may be stored either way |
+| The test of orphans drops the idle transaction that was cleared; the seal's must outlast two runs | The first rule was reversed on purpose, and a case now shows the new one. The second is stricter |

@@ -79,7 +79,7 @@ The statements that are running when the first such function is made get 40001. 
 
 ## What stays
 
-- **40001 when a function changes.** One replacement cannot be told from two, so the lent statements that are then running are refused. The check of the promises replaced one unrelated function each second, and 1 to 2% of all attempts got it.
+- **40001 when a function changes.** One replacement cannot be told from two, so the lent statements that are then running are refused. So are those whose backend a large commit in any database has made forget all. The check of the promises replaced one unrelated function each second, and 1 to 2% of all attempts got it.
   Now the first refusal ends the lending until the functions have been left alone for 10 s. A single statement could be sent again on its own kind of backend, if its replies were held. That was not built.
 - **`source` in `pg_settings`** now follows the statements, since a lent backend gives `session` either way. Where the text cannot tell whether a setting was made, and the value is the login's, it can be wrong. No value rests on it.
 

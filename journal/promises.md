@@ -163,7 +163,7 @@ Pages are in `docs/`. A number keeps its subject from earlier lists, so there ar
 - P184. It also follows revoked rights and memberships, and changed row security. So does a merged write.
 - P185. Rows of several zones, styles and paths may share a flush. Each row's times are read and returned under its own client's settings, and it goes to its own client's schema.
 - P186. On a lent backend a client has its own startup parameters, and `RESET` returns to them. Where the node cannot ensure that, the transaction gets 40001 and stores nothing.
-- P187. A client in `role-map` logs in as its own role, and then is the common one, also to row security. It is ended once it loses the membership, within a second if it is in a transaction. Other roles are not mapped.
+- P187. A client in `role-map` logs in as its own role, and then is the common one, also to row security. It is ended within a second once it loses the membership. Other roles are not mapped.
 - P188. A local role and local claims govern their own transaction under row security, and nothing after it.
 - P189. A client in `own-backend` keeps one backend from its login on, and has its true process ID. None of its statements merge.
 - P190. A solo row has its own transaction, time and transaction ID, and runs the present triggers. P1 to P20 hold for it.

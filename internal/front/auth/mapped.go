@@ -2,6 +2,8 @@ package auth
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/front/rolemap"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -51,6 +53,8 @@ func (a *attempt) mapped(ctx context.Context, client *Client, own backend.Login)
 		return shared, nil, err
 	}
 	switch {
+	case err != nil && !isVerdict(err):
+		return shared, nil, r.undecided(err)
 	case err != nil || admission.Method != backend.Trust && !admission.Supplied:
 		return unmapped("the proxy cannot log in as the backend role by itself; see backend-password-roles")
 	case own.Defaults.Superuser() || shared.Defaults.Superuser():
@@ -61,10 +65,27 @@ func (a *attempt) mapped(ctx context.Context, client *Client, own backend.Login)
 		return unmapped("the two roles have different defaults")
 	}
 	unwatch, admitted, err := r.warden.Admit(ctx, own.Defaults, shared, &client.Told)
-	if err != nil {
+	switch {
+	case err != nil && !isVerdict(err):
+		return shared, nil, r.undecided(err)
+	case err != nil:
 		return unmapped("the proxy cannot read memberships: " + err.Error())
-	} else if !admitted {
+	case !admitted:
 		return unmapped("their role may not SET ROLE to the backend role")
 	}
 	return shared, unwatch, nil
+}
+
+// isVerdict reports whether the server has refused a login or a right, and would do so again. After any other error it is unknown which role is the client's.
+func isVerdict(err error) bool {
+	e, ok := errors.AsType[*wire.Error](err)
+	if refusal, refused := errors.AsType[*backend.Refusal](err); refused {
+		e, ok = refusal.Err, true
+	}
+	return ok && slices.Contains([]string{"28", "42"}, e.Class())
+}
+
+func (r *realm) undecided(err error) error {
+	r.live.log.Warn("cannot tell whether role-map applies to a client", "error", err)
+	return wire.Fatalf("57P03", "the proxy could not check whether role-map applies to this role; its log gives the cause")
 }
