@@ -75,7 +75,7 @@ That leaves code which is itself made or dropped during the statement, and there
 | A domain's check | The backend's count of the checks that it has loaded, from the witness to the confirmation. If it had that one already, the statement that loaded it has barred the lending |
 
 **The price.** A database with one function that has `EXECUTE`, `set_config` or a handler gets no loans, and is as slow with many sets of parameters as it was before them. The known extensions' functions do not count.
-The statements that are running when the first such function is made get 40001. The search goes by words, so a function could hide a reset by spelling it in escapes. That would harm only its own caller.
+The statements that are running when the first such function is made get 40001. The search goes by words, so a function could hide a reset by a semicolon in a comment, or by escapes in a string. That would harm only its own caller.
 
 ## What stays
 

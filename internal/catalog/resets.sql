@@ -30,7 +30,7 @@ SELECT functions, others, CASE WHEN (functions, others) <> ($1, $2) THEN
     WHERE (prolang NOT IN (12, 14, coalesce((SELECT oid FROM pg_language WHERE lanname = 'plpgsql'), 0))
       OR concat(prosqlbody, proargdefaults) COLLATE "C" ~ (TABLE signs)
       OR regexp_replace(lower(concat(prosrc, ' ; set ', proconfig) COLLATE "C"), 'raise +exception', '', 'g')
-        ~ '\m(reset|discard|execute|exception)\M|\mset\M[^;]*\mdefault\M|\mzone\s+local\M|set_config|pg_settings|show_all_settings|query_to_xml|\mts_(stat|rewrite)')
+        ~ '\m(reset|discard|execute|exception)\M|\mset\M[^;]*\m(default|zone\M[^;]*\mlocal)\M|u&"|set_config|pg_settings|show_all_settings|query_to_xml|\mts_(stat|rewrite)')
       AND NOT EXISTS (
         SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = f.oid AND deptype = 'e'
           AND (SELECT extname ~ $3 FROM pg_extension WHERE oid = refobjid) OFFSET 0))

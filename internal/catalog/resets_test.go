@@ -44,8 +44,8 @@ func TestResetsAreFoundInAnyDefinition(t *testing.T) {
 			}
 		}
 		for _, ddl := range []string{
-			code("RESET ALL"), code("SET LOCAL lock_timeout TO DEFAULT"), code("SET TIME ZONE LOCAL"), code("PERFORM " + resets), code("EXECUTE 'SELECT'"),
-			code("PERFORM reset_val FROM pg_settings"), code("NULL; EXCEPTION WHEN others THEN NULL"),
+			code("RESET ALL"), code("SET LOCAL lock_timeout TO DEFAULT"), code("SET TIME ZONE /* again */ LOCAL"), code("PERFORM " + resets), code("EXECUTE 'SELECT'"),
+			code(`PERFORM U&"set\005fconfig"('TimeZone', NULL, true)`), code("PERFORM reset_val FROM pg_settings"), code("NULL; EXCEPTION WHEN others THEN NULL"),
 			"CREATE FUNCTION f() RETURNS int LANGUAGE sql SET DateStyle = 'default' RETURN 1",
 			"CREATE FUNCTION f() RETURNS text RETURN " + resets, "CREATE FUNCTION f(a text = " + resets + ") RETURNS text RETURN a",
 			"CREATE FUNCTION f(text, text, bool) RETURNS text LANGUAGE internal AS 'set_config_by_name'",
