@@ -65,6 +65,7 @@ A balancer or a network can also hold the packets itself, for longer than `orpha
 | A transaction that has been open since the node's first look | A late `COMMIT`, or any later statement of a transaction | A stranger's idle transaction of that age fails `PAUSE` under every role, and not only under an ordinary one |
 | A node that the server still shows, but that has run no check since half a second after this one's start | Whatever comes on any link, if the path holds them all, or the machine is frozen or gone | Beside other nodes, a `PAUSE` in a node's first 1.5 s waits until then. One that was frozen before it fails it |
 
+At first only a session that was seen outside a transaction was cleared. A model that read this showed that a poller which commits and begins again at once is never seen so. Waiting for its client in another transaction now clears it too.
 When such a node leaves, its other links' packets are arriving too. So the suspects are drawn anew 1.5 s later.
 
 ## What stays

@@ -28,7 +28,7 @@ const sessionsSQL = `SELECT a.pid, a.state = 'idle' OR a.datid IS NULL OR a.back
 	a.state NOT IN ('idle', 'disabled') AND a.backend_type = 'client backend' OR l.virtualxid IS NOT NULL,
 	node IS NOT NULL AND NOT pg_catalog.bool_or(a.pid = pg_catalog.pg_backend_pid() OR a.state_change IS NULL
 		OR a.state_change > pg_catalog.now() - pg_catalog.make_interval(secs => $1)) OVER (PARTITION BY node),
-	a.state = 'idle', a.pid = pg_catalog.pg_backend_pid()
+	a.state = 'idle', a.pid = pg_catalog.pg_backend_pid(), pg_catalog.starts_with(a.state, 'idle'), l.virtualxid
 FROM pg_catalog.pg_stat_get_activity(NULL) a LEFT JOIN pg_catalog.pg_lock_status() l ON a.pid = l.pid AND l.virtualxid = l.virtualtransaction
 LEFT JOIN pg_catalog.split_part(a.application_name, ' ', 4) node ON pg_catalog.starts_with(a.application_name, '` + backend.NodePrefix + `')
 	AND a.usesysid = pg_catalog.to_regrole(pg_catalog.quote_ident(SESSION_USER))
@@ -40,7 +40,21 @@ type sighting struct {
 	idle   bool // it is known to be outside a transaction
 	rests  bool // that, or it serves no client
 	works  bool // it may run a client's statement, or have a transaction whose COMMIT is on its way
+	waits  bool // it is known to wait for its client
 	silent bool // it shows a node that has not been heard since the process ended. The ends of that one's other links may be held up too
+
+	transaction string // or ""
+}
+
+// suspect is a session that may be an orphan.
+type suspect struct {
+	quiet       int    // the looks in a row that have found no work
+	transaction string // at the first look
+}
+
+// hasMovedOn reports whether a session waits for its client, and no longer in the transaction of the first look, as a poller does that is never idle.
+func (s suspect) hasMovedOn(seen sighting) bool {
+	return seen.waits && (seen.transaction == "" || seen.transaction != s.transaction)
 }
 
 // lastWords is how long after its end a process's own queries may still arrive, and so show no life.
@@ -56,9 +70,9 @@ type Orphans struct {
 	life  time.Duration // how long they may take to notice
 
 	mu       sync.Mutex
-	suspects map[string]int // by process ID, the looks in a row that have found no work; nil until the server has listed them
-	silent   []string       // those of them that were so at the last look, once that was no longer young
-	relook   time.Time      // when all sessions are suspected anew, since such a one has left
+	suspects map[string]suspect // by process ID; nil until the server has listed them
+	silent   []string           // those of them that were so at the last look, once that was no longer young
+	relook   time.Time          // when all sessions are suspected anew, since such a one has left
 	gone     bool
 }
 
@@ -82,7 +96,9 @@ func (o *Orphans) Watch(ctx context.Context, conn *backend.Conn) error {
 	var sessions []sighting
 	for _, row := range rows {
 		if own := row[5] == "t"; !own {
-			sessions = append(sessions, sighting{pid: row[0], rests: row[1] == "t", works: row[2] == "t", silent: row[3] == "t", idle: row[4] == "t"})
+			sessions = append(sessions, sighting{
+				pid: row[0], rests: row[1] == "t", works: row[2] == "t", silent: row[3] == "t", idle: row[4] == "t", waits: row[6] == "t", transaction: row[7],
+			})
 		}
 	}
 	o.narrow(sessions, young, time.Now())
@@ -101,25 +117,28 @@ func (o *Orphans) narrow(sessions []sighting, young bool, now time.Time) {
 	if o.silent = nil; now.Before(o.relook) {
 		return
 	}
-	left := map[string]int{}
+	left := map[string]suspect{}
 	for _, seen := range sessions {
-		quiet, suspected := o.suspects[seen.pid]
+		s, suspected := o.suspects[seen.pid]
+		if !suspected {
+			s.transaction = seen.transaction
+		}
 		switch {
 		case !suspected && (o.suspects != nil || seen.idle && !seen.silent):
 			continue
 		case seen.silent:
-			if quiet = 0; !young {
+			if s.quiet = 0; !young {
 				o.silent = append(o.silent, seen.pid)
 			}
-		case seen.rests || quiet == enoughLooks:
-			quiet = enoughLooks
+		case seen.rests || s.hasMovedOn(seen) || s.quiet == enoughLooks:
+			s.quiet = enoughLooks
 		case seen.works:
-			quiet = 0
+			s.quiet = 0
 		default:
-			quiet++
+			s.quiet++
 		}
-		if young || quiet < enoughLooks {
-			left[seen.pid] = quiet
+		if young || s.quiet < enoughLooks {
+			left[seen.pid] = s
 		}
 	}
 	o.suspects, o.gone = left, len(left) == 0

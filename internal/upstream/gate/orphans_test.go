@@ -10,6 +10,9 @@ func TestOrphansAreSuspectedUntilSeenOutsideATransaction(t *testing.T) {
 		working  = sighting{pid: "7", works: true}
 		outside  = sighting{pid: "7"} // of a hidden role, and in no transaction
 		silent   = sighting{pid: "7", idle: true, rests: true, silent: true}
+		open     = sighting{pid: "7", works: true, waits: true, transaction: "3/1"}
+		reopened = sighting{pid: "7", works: true, waits: true, transaction: "3/2"}
+		looping  = sighting{pid: "7", works: true, transaction: "3/2"}
 		stranger = sighting{pid: "8", idle: true, rests: true}
 		idle     = sighting{pid: "7", idle: true, rests: true}
 		newcomer = sighting{pid: "8", works: true}
@@ -20,6 +23,9 @@ func TestOrphansAreSuspectedUntilSeenOutsideATransaction(t *testing.T) {
 	}{
 		"a long statement":                {[]sighting{working, working, working, working}, true},
 		"a procedure between two commits": {[]sighting{working, outside, outside, working, outside}, true},
+		"an idle transaction":             {[]sighting{open, open, open, open}, true},
+		"a poller in its next one":        {[]sighting{open, reopened}, false},
+		"a procedure in its next one":     {[]sighting{open, looping}, true},
 		"a node that is not heard":        {[]sighting{silent, silent, silent, silent}, true},
 		"one that is heard again":         {[]sighting{silent, idle}, false},
 		"one that has just left":          {[]sighting{silent, stranger, stranger}, true},
