@@ -83,7 +83,7 @@ But where the block holds nothing else, `ROLLBACK` and the same `BEGIN` undo it 
 
 Four of the new plays at first passed without meeting a guard, since their first statement had dropped the plans. Counting the undone statements by hand showed that, and with it that JDBC's transactions had never shared a plan.
 
-Six clients drew such blocks at random for 20 s beside constant DDL, on 15 and 18, and each reply was compared with a direct one. Only an error's context differed, once: on 15 it had a further line, probably because the statement had run twice in one transaction.
+Six clients drew such blocks at random for 20 s beside constant DDL, on 15 and 18, and each reply was compared with a direct one. Only an error's context differed, once: on 15 it had a further line, because the statement had run twice in one transaction. `wrong-second-run-adds-a-line-to-an-errors-context` shows it on 15 to 18.
 
 ## What stands in the way
 
