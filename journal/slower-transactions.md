@@ -17,6 +17,15 @@ It is meant for stalls. But behind a queue for backends every transaction has wa
 
 A write can be lost so only if it may meet a key without an error, or orders two values. One pass over its bytes, and over the code that it reaches, now looks for the words and signs that those need. The judgement itself is unchanged.
 
+| Thousand a second, in those turns | `66b5a6c3` | Before | After | PgBouncer 1.18 |
+|---|---|---|---|---|
+| The insert | 14.5, 14.1, 11.5 | 13.1, 13.4, 12.0 | 13.4, 13.8, 12.7 | 19.9, 20.2, 17.0 |
+| TPC-B | 6.0, 6.1, 5.4 | 5.6, 5.6, 4.7 | 5.9, 5.8, 5.3 | 7.8, 7.6, 7.0 |
+| The insert, later, on a busy host | 11.0, 12.9, 15.9 | | 12.0, 14.2, 10.8 | 10.7, 19.1, 20.4 |
+| TPC-B, likewise | 5.1, 5.1, 6.5 | | 5.2, 6.4, 5.3 | 3.2, 7.4, 7.7 |
+
+So most of the loss is back. The node still spends up to a tenth more than in the release, and the server less. In the later turns the main job with 5% transactions ran at 0.64, 0.54 and 0.66 of its usual rate, for 1.5 s each.
+
 ## Where the node's time goes
 
 The insert on that machine, after the change. A request's time is nearly all its wait for a backend, and the node's cores are about 85% busy.

@@ -73,5 +73,16 @@ The overflow hardly began with 40 clients, probably since the leader's check cou
 So each shape now has **trials.** If three quarters of 32 commits take over 200 µs, or as many flights have fewer than 12 rows, its rows pass through for a second, and then for twice as long each time, up to a minute.
 We first timed commits in the node, which took a busy machine for a slow disk. They are now timed by the server's clock, from one follower's end to the next one's start.
 
-With that rule alone the mixed application's p99 rose in each of three seeds, from 331, 1,325 and 667 ms to 907, 1,558 and 839, at about the same rate. Its server is saturated, and a lease waits for a core at each round trip.
-So the pause does not hold while an empty request waits for a millisecond. The rule has unit tests; that the node applies it is shown only by the figures here.
+| Thousand calls a second | 1,000 clients | 40 | 16 |
+|---|---|---|---|
+| With trials | 15.7, 12.5, 14.5 | 16.0, 11.6, 13.5 | 11.9, 10.4, 12.2 |
+| Passed through, in turn | 16.1, 12.5, 14.8 | 16.5, 12.5, 14.8 | 14.0, 13.2, 13.4 |
+
+The last two columns are of the second after a `TRUNCATE`, which has a trial in it.
+
+With that rule alone the mixed application's p99 rose in each of three seeds, from 331, 1,325 and 667 ms to 907, 1,558 and 839, at about the same rate. Its solo rows are spread over many tables, whose leases are cold.
+We guessed that a saturated server was the difference, and lifted the pause while an empty request waited for a millisecond. **That failed both ways,** on a busier host: the p99 still rose, from 416, 910 and 424 ms to 942, 1,142 and 717,
+and the call with 40 clients fell to 10.9, 10.8 and 13.2 thousand against 17.5, 17.2 and 16.9.
+
+So trials are held only while most of a node's rows are solo. That leaves the mixed application as it was, and the call as in the table above. This last form was not timed on the quiet machine.
+A load in which solo rows are under half may still have those rows slower than passed through.

@@ -65,7 +65,7 @@ func (c *Client) orSolo(t *template, refused *verdict) *verdict {
 	if (!v.usable() || v.expired(e, now)) && e.studies.affordable(now) {
 		e.startStudy(twin, now)
 	}
-	if !v.usable() || v.shape == nil || v.shape.solo.TurnsAway(e.load.server.Load(), now) || v.shape.table.isBlocked(now) || now < v.shape.table.soloFullTill.load() ||
+	if !v.usable() || v.shape == nil || v.shape.solo.IsPaused(now) || v.shape.table.isBlocked(now) || now < v.shape.table.soloFullTill.load() ||
 		c.request.retyped(v.description) || e.soloFlights.count() >= e.mostSoloFlights() {
 		return refused
 	}
@@ -103,7 +103,7 @@ func (f *flight) soloGroups() (groups []batch.Group[*row]) {
 	slices.SortStableFunc(rows, func(a, b *row) int { return cmp.Compare(a.shape.ID(), b.shape.ID()) })
 	f.usual /= time.Duration(max(1, len(rows))) // another flight holds a lock for one row's time
 	for i, r := range slices.Backward(rows) {
-		if i == 0 || rows[i-1].shape != r.shape {
+		if (i == 0 || rows[i-1].shape != r.shape) && f.engine.mix.IsMostlySingly() {
 			r.shape.solo.NoteBatch(len(rows), f.began)
 		}
 		groups = append(groups, batch.Group[*row]{Rows: rows[i : i+1 : i+1]})
@@ -163,7 +163,7 @@ func (f *flight) followOnce(t *table) (sent bool) {
 	took := f.engine.now() - began
 	f.groups = f.groups[:len(f.groups)-len(results)]
 	for i := range results {
-		if commit := results[i].Commit; commit > 0 {
+		if commit := results[i].Commit; commit > 0 && f.engine.mix.IsMostlySingly() {
 			rows[i].shape.solo.NoteCommit(commit, began+took)
 		}
 		result, group := &results[i].Result, batch.Group[*row]{Rows: rows[i : i+1 : i+1], Tries: 1}

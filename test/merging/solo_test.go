@@ -102,3 +102,22 @@ func TestRowsGoSoloUnlessTheirTimeMayDecide(t *testing.T) {
 		})
 	})
 }
+
+func TestRowsOfFewClientsStopGoingSolo(t *testing.T) {
+	schema := []string{
+		"CREATE TABLE t (k int, at timestamptz)",
+		"CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.at := now(); RETURN NEW; END'",
+		"CREATE TRIGGER stamp BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION stamp()",
+	}
+	eachStage(t, schema, func(t *testing.T, s *stage) {
+		c := s.crowd(s.proxied(), 3)
+		goSolo := func() bool {
+			before := s.metrics()
+			expectCodes(t, c.send(60, func(n int) harness.Step { return harness.Extended("INSERT INTO t VALUES ($1)", n) }), nil)
+			return s.metrics().Since(before).Sum("pgcarpool_solo_rows_total") > 0
+		}
+		harness.Eventually(t, "a trial", goSolo)
+		harness.Eventually(t, "its end", func() bool { return !goSolo() })
+		harness.Eventually(t, "another trial", goSolo)
+	})
+}

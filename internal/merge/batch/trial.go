@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,9 +19,8 @@ type Trial struct {
 }
 
 const (
-	leastBatch   = 12                     // with fewer, clients are few, and wait longer for each other than they would for a backend
-	slowCommit   = 200 * time.Microsecond // about what a row saves by following another
-	crowdedDelay = time.Millisecond
+	leastBatch = 12                     // with fewer, clients are few, and wait longer for each other than they would for a backend
+	slowCommit = 200 * time.Microsecond // about what a row saves by following another
 
 	// Each new trial may cost a few logins.
 	shortestPause, longestPause = time.Second, time.Minute
@@ -42,12 +42,8 @@ func (v *votes) add(against bool) (lost bool) {
 	return lost
 }
 
-// TurnsAway reports whether the rows should pass through. On a server that is short of cores they never do, since a lease's every round trip would wait for one.
-func (t *Trial) TurnsAway(s *Server, now time.Duration) bool {
-	return t.isPaused(now) && s.Delay < crowdedDelay
-}
-
-func (t *Trial) isPaused(now time.Duration) bool { return now < time.Duration(t.pauseTill.Load()) }
+// IsPaused reports whether the rows should pass through.
+func (t *Trial) IsPaused(now time.Duration) bool { return now < time.Duration(t.pauseTill.Load()) }
 
 // NoteBatch takes the number of rows in one.
 func (t *Trial) NoteBatch(rows int, now time.Duration) { t.vote(&t.batches, rows < leastBatch, now) }
@@ -58,7 +54,7 @@ func (t *Trial) NoteCommit(took, now time.Duration) { t.vote(&t.commits, took >=
 func (t *Trial) vote(v *votes, against bool, now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.isPaused(now) || !v.add(against) {
+	if t.IsPaused(now) || !v.add(against) {
 		return
 	}
 	if now > time.Duration(t.pauseTill.Load())+t.pause { // it has gone well for as long
@@ -67,4 +63,31 @@ func (t *Trial) vote(v *votes, against bool, now time.Duration) {
 	t.pause = min(max(2*t.pause, shortestPause), longestPause)
 	t.batches, t.commits = votes{}, votes{}
 	t.pauseTill.Store(int64(now + t.pause))
+}
+
+// Mix follows how many of a node's latest rows go Singly. Where most share a commit, the others are not put to a Trial:
+// they keep few backends waiting, and their leases would be cold.
+type Mix struct {
+	mu             sync.Mutex
+	singly, shared float64
+}
+
+// Note takes a batch.
+func (m *Mix) Note(rows int, singly bool) {
+	const remembered = 2000 // rows
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	kept := math.Exp(-float64(rows) / remembered)
+	if m.singly, m.shared = m.singly*kept, m.shared*kept; singly {
+		m.singly += float64(rows)
+	} else {
+		m.shared += float64(rows)
+	}
+}
+
+// IsMostlySingly reports whether over half do.
+func (m *Mix) IsMostlySingly() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.singly > m.shared
 }

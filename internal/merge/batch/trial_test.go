@@ -24,10 +24,7 @@ func TestTrialPausesRowsThatGainNothing(t *testing.T) {
 			trial.NoteBatch(load.rows[i%len(load.rows)], time.Hour)
 			trial.NoteCommit(load.commits[i%len(load.commits)], time.Hour)
 		}
-		if trial.TurnsAway(&Server{Delay: 5 * time.Millisecond}, time.Hour) {
-			t.Errorf("%s: a crowded server loses its solo rows", load.what)
-		}
-		if trial.TurnsAway(&Server{}, time.Hour) != load.pauses {
+		if trial.IsPaused(time.Hour) != load.pauses {
 			t.Errorf("%s: want paused to be %t", load.what, load.pauses)
 		}
 	}
@@ -41,7 +38,7 @@ func TestTrialsGrowRareWhileTheyFail(t *testing.T) {
 		for range 100 { // those still in flight count for nothing
 			trial.NoteBatch(1, now)
 		}
-		if now += want; !trial.isPaused(now-1) || trial.isPaused(now) {
+		if now += want; !trial.IsPaused(now-1) || trial.IsPaused(now) {
 			t.Fatalf("the pause is not %v", want)
 		}
 	}
@@ -50,4 +47,17 @@ func TestTrialsGrowRareWhileTheyFail(t *testing.T) {
 	}
 	now += 2 * time.Minute
 	fail(time.Second)
+}
+
+func TestMixFollowsTheLatestRows(t *testing.T) {
+	var mix Mix
+	for _, load := range []struct{ singly, shared int }{{3, 0}, {10, 55}, {40, 10}, {0, 300}} {
+		for range 200 {
+			mix.Note(load.singly, true)
+			mix.Note(load.shared, false)
+		}
+		if mix.IsMostlySingly() != (load.singly > load.shared) {
+			t.Errorf("%+v is taken for the opposite", load)
+		}
+	}
 }
