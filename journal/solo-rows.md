@@ -84,5 +84,5 @@ With that rule alone the mixed application's p99 rose in each of three seeds, fr
 We guessed that a saturated server was the difference, and lifted the pause while an empty request waited for a millisecond. **That failed both ways,** on a busier host: the p99 still rose, from 416, 910 and 424 ms to 942, 1,142 and 717,
 and the call with 40 clients fell to 10.9, 10.8 and 13.2 thousand against 17.5, 17.2 and 16.9.
 
-So trials are held only while most of a node's rows are solo. That leaves the mixed application as it was, and the call as in the table above. This last form was not timed on the quiet machine.
+So trials are held only while most of a node's rows are solo. That leaves the mixed application as it was, and the call as in the table above. This last form was not timed on the quiet machine. On busy cores it paused no shape of those three seeds, and did pause the call under slow commits.
 A load in which solo rows are under half may still have those rows slower than passed through.
