@@ -69,3 +69,9 @@ Reading did. The test freed the pool as soon as it had sent the cancel. If the s
 It now knows that the call leaves nothing behind, so it rightly stays. A sleep of 1.5 s between the cancel and the withdrawal in `Pool.await` failed the test at the first try, in that same case.
 
 So the test was wrong. It now reads the refusal before it frees the pool, with the same cases and verdicts, and passes with that sleep too.
+
+## A test of locks that failed once the servers were faster
+
+`TestCurrvalLocksFewOtherSequences` found over a hundred sequences locked. This one was the node's fault. Ahead of a call of `currval`, it tries each sequence that the backend has read since its mark, and so locks it.
+A mark served for 400 ms, so the bound was only the machine's speed: 5 to 56 of the test's 200 on busy cores, and 199 once we let a mark serve for a second.
+A mark now also ends after 64 sequences. With that longer life, eight runs of eight then locked 65.
