@@ -113,6 +113,11 @@ The answer, on build `568233b4`, one run each. No row was lost, doubled or misnu
 - **That run failed the audit of times:** 1,186,514 rows had a time from before they were sent. The audit takes the difference of clocks only at the end, and so from the successor.
   More rows were early than the successor stored, and the old primary's were right in the other two runs. So we take it for the audit's fault, but no run has confirmed that.
 
+## The fourth question
+
+Written first. A backlog among many nodes now goes in [one flush, by a ticket](tickets-for-a-backlog.md). One machine showed that only with half the nodes or three eighths of the clients, since it lacks the CPU and the open files for more.
+Do a hundred nodes now hold the full load? And with both servers' clocks known, does a failover pass the audit of times? The cluster is the same, and the release's figures for 3 and 16 nodes are taken on it too.
+
 ## What stands in the way
 
 The aim is twice the limit, or 17 ms for the typical request.
