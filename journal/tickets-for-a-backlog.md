@@ -48,15 +48,17 @@ A process there may have 20,000 open files, so the first pair has half the nodes
 The limit for the p50 is the clients over the rate, so the typical row now waits only for its turn. The slowest are those whose node was unlucky with the tickets, since nothing keeps them in order.
 An earlier run of the first column, with no cores taken, had 57,500 rows/s at 55 µs.
 
-A stalled standby and a stalled node under 24 nodes, with 360 rows a flush, left clean audits. Flushes had their size again 2 s after the stall.
+A standby that stalled under 40 nodes on four busy cores left a clean audit. Samples of `pg_locks` showed all sixteen tickets out, and 4,639 locks at most, of 15,000 slots.
+We had first taken runs with 24 nodes and 360 rows a flush for such a test, but they took hardly a ticket. Where commits are slow beside the rows' cost, [the bound does not hold](draining-a-backlog.md), and flushes are large without claims.
 
 ## A cold start's tail
 
-Those runs showed another cliff: some clients waited 8 to 17 s after a cold start. On an overloaded server a node's first study takes over a second, which is all that a `Parse` or a row waited for it.
+The runs with 24 nodes showed another cliff: some clients waited 8 to 17 s after a cold start. On an overloaded server a node's first study takes over a second, which is all that a `Parse` or a row waited for it.
 Hundreds then queued for the node's one session backend, at two round trips each, and stayed there when the plan had come. They now wait a further `study-wait` for each eight of them that a backend would have to serve, and eight at most.
 
 We first did so only for rows, which gained nothing by itself (a p99 of 6.7 and 6.0 s against 7.8 and 5.5). The server's log then showed that the queue was of `Parse` messages.
 With both, the p99 of the first 5 s was 2.3 and 2.9 s, against 6.6 and 10.0 in turn. That is 24 nodes with 9,600 clients, 100 connections and a round trip of 8 ms, all on four busy cores.
+The 40 nodes, which had far too little CPU, still had a p99 of 18 s. We did not find out for what those clients waited.
 
 ## What stands in the way
 

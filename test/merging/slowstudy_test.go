@@ -9,12 +9,12 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-// The study takes twice study-wait. A machine that stalls may rightly end the crowd's patience too.
+// The study takes three times study-wait. A machine that stalls may rightly end the crowd's patience too.
 // A try on a new node follows that.
 func TestCrowdOutwaitsASlowStudy(t *testing.T) {
 	const clients, wait, sql = 200, 300 * time.Millisecond, "INSERT INTO t (k) VALUES ($1)"
 	eachNamed(t, map[string]harness.Step{
-		"rows":   harness.Extended(sql, int4(1)),
+		"rows":   harness.Query("INSERT INTO t (k) VALUES (1)"),
 		"parses": {&pgproto3.Parse{Name: "s", Query: sql}, &pgproto3.Sync{}},
 	}, func(t *testing.T, step harness.Step) {
 		eachStage(t, []string{"CREATE TABLE t (k int)"}, func(t *testing.T, s *stage) {
@@ -26,14 +26,15 @@ func TestCrowdOutwaitsASlowStudy(t *testing.T) {
 					harness.Must(t, c.Send(step))
 				}
 				harness.Eventually(t, "a study", func() bool { return reads.count.Load() > 0 })
-				time.Sleep(2 * wait)
+				time.Sleep(3 * wait)
 				close(held)
 				for _, c := range crowd {
 					if replies := c.Receive(); replies.Failed() {
 						t.Fatalf("a client got:\n%v", replies)
 					}
 				}
-				return s.metrics().Sum("pgcarpool_session_leases_total") < clients/10
+				m := s.metrics()
+				return m.Sum("pgcarpool_session_leases_total")+m.Sum("pgcarpool_replay_seconds_count") < clients/10
 			})
 		})
 	})
