@@ -107,8 +107,30 @@ A sample of `test/access`, whose crowds run flat out, gained nothing from huge p
 | `max_connections` of 300 or 400 | -5% of sessions, but nothing once shared memory has huge pages, in merging. A node's default budget follows it |
 | Never dropping a database | Six times the CPU with twenty tests at once |
 
-**Two chance failures, found on the way.** Two tests waited until no advisory lock was left in their database. But a node that sees eight or more on its server posts a bulletin, which is such a lock, after a slow flush.
+### The target is probably still missed
+
+| Step, in seconds of CPU | 13545dbe | af9607b1 |
+|---|---|---|
+| `test-long` | 12,194 | 10,036 |
+| `test-versions` | 3,749 | 3,013 |
+| `test` | 2,510 | 2,161 |
+| `test-known`, without its servers | 2,167 | 2,115 |
+| `test-race` | 1,533 | 1,503 |
+| `test-drivers` | 1,403 | 1,135 |
+| All steps | 24,331 | 20,684 |
+
+Both ran beside other work, the first beside more, and the second has more tests. They took 1,414 and 1,082 s. From 940 s on a quiet machine, 15% less CPU gives about 800 s, which we have not measured.
+
+What stands in the way: from its tenth minute on, the second run left 10 to 14% of the cores idle. Sleeping tests then hold the slots, and the rule that admits more keeps 15% spare.
+A reserve of 8% might save 30 to 40 s. We left it, since it would raise the load beside tests of timing. The rest is spread thinly, or is the workload of tests that run flat out for a fixed time.
+
+### Chance failures found on the way
+
+Two tests waited until no advisory lock was left in their database. But a node that sees eight or more on its server posts a bulletin, which is such a lock, after a slow flush.
 With twelve tests at once on a busy machine one of them failed in 6 of 6 runs. They now count only locks with one key, which is the kind that they take, and it failed in none of 6.
+
+`TestCurrvalLocksFewOtherSequences` failed 36 of 240 runs on busy cores with `backend-affinity`, before and after these changes alike. A backend reports its counts about once a second, and until then `currval` also tries, and so locks,
+the sequences that the client has drawn from in that second. The test now waits for the report, and failed none of 150. The node is unchanged, so those locks remain.
 
 ## A chance failure that was a bug
 
