@@ -58,7 +58,8 @@ Hundreds then queued for the node's one session backend, at two round trips each
 
 We first did so only for rows, which gained nothing by itself (a p99 of 6.7 and 6.0 s against 7.8 and 5.5). The server's log then showed that the queue was of `Parse` messages.
 With both, the p99 of the first 5 s was 2.3 and 2.9 s, against 6.6 and 10.0 in turn. That is 24 nodes with 9,600 clients, 100 connections and a round trip of 8 ms, all on four busy cores.
-The 40 nodes, which had far too little CPU, still had a p99 of 18 s. We did not find out for what those clients waited.
+The 40 nodes, which had far too little CPU, still had a p99 of 18 s in that run. In four more without the stall, in turn, their p99.9 was 12.3 and 1.2 s before both changes, and 1.1 and 7.9 after. Their rates did not differ, since the server was not the limit.
+We did not find out for what those clients waited.
 
 ## What stands in the way
 
