@@ -125,7 +125,7 @@ Pages are in `docs/`. A number keeps its subject from earlier lists, so there ar
 - P153. If the new binary cannot start, `UPGRADE` says why and nothing changes. If it dies later, an older process with clients takes over, if it has the same settings.
 - P154. Console commands, `max-clients` and `max-backends` cover all of a node's processes, up to 16. The first stays; if it is killed, all end.
 - P155. Config files, flags, console commands and metric names of 0.3.1 keep working, but for the changelog's table.
-- P156. `KILL` disconnects a client, rolls its transaction back and frees its locks; a request that may have committed gets 08007. `DISABLE MERGING` passes writes through.
+- P156. `KILL` disconnects a client, rolls its transaction back and frees its locks. A request that may have committed gets 08007, or a reset after 5 s. `DISABLE MERGING` passes writes through.
 - P157. An unknown or bad setting stops the start, and is named. A database that is down does not.
 
 ## Replication, backups and memory (operation.md, compatibility.md)
@@ -167,7 +167,7 @@ Pages are in `docs/`. A number keeps its subject from earlier lists, so there ar
 - P188. A local role and local claims govern their own transaction under row security, and nothing after it.
 - P189. A client in `own-backend` keeps one backend from its login on, and has its true process ID. None of its statements merge.
 - P190. A solo row has its own transaction, time and transaction ID, and runs the present triggers. P1 to P20 hold for it.
-- P191. A client stays through a crash or failover only if the next primary has every commit that it was told of. With a listed synchronous standby, all merged writers stay.
+- P191. A client stays through a crash or failover only if the next primary has every commit that it was told of. All merged writers stay if that is a synchronous standby which has followed for some seconds, and has not restarted since.
 - P192. A node takes a primary only on evidence, so even a new node confirms no row on an old primary that alone answers. Without evidence it says what is missing, and waits for `USE`.
 - P193. After `PAUSE ALL NODES` has returned, no client of any node commits until `RESUME ALL NODES`. That holds for nodes that start later, and across a failover. A restart or switchover meanwhile fails no statement.
 - P194. `backend-password-roles` keeps clients across a changed or expired password. `cert` admits a client by its certificate.
@@ -197,8 +197,8 @@ Pages are in `docs/`. A number keeps its subject from earlier lists, so there ar
 - X37. Drains and the console do not know replication connections. Connect a synchronous standby directly.
 - X38. A reload of the server's zone or styles may reach merged writes 0.5 s late.
 - X39. The image, the RPM package, the systemd unit, a Kubernetes cluster and managed services were never run.
-- X40. More busy roles than backends cost a connection for each turn.
-- X41. On a lent backend, a statement can get 40001 while a function changes. So can a transaction that resets a setting in code or reaches a domain, once for each role and node.
+- X40. More busy roles than backends cost a connection for each turn. So do more sets of startup parameters, where nothing is lent.
+- X41. On a lent backend, a statement can get 40001 while any function changes, or if its check fails in a fault. So can a transaction that reaches a domain or resets its path early, once for each role and node. Nothing is lent in a database with code that could reset a setting.
 - X42. A held write whose time may decide a conflict gets 40001, and so does held code whose SQL the node cannot see.
 - X43. The reads of a convoy have one `now()`, and count in `xact_rollback`.
 
@@ -206,14 +206,18 @@ Pages are in `docs/`. A number keeps its subject from earlier lists, so there ar
 
 | Promise | What is weaker | Upgrade step |
 |---|---|---|
-| P14, X41 | Clients that differ in zone, style or path at login can get 40001, even for a plain insert. Before, they only waited for a login | **None** |
-| P39, X12 | A busy write under a trigger that reads `now()` passed through, so a cancel or `statement_timeout` stopped it. As a solo row it may be stored | **None** |
-| P183 | A write with over 1 MB of replies gets 40001 if a definition changes meanwhile. Only errors.md hints at it | **None** |
-| X43 | Reads of different clients can have one `now()`, and `xact_rollback` rises | Not in the table, but "New" names `convoy-timeout = 0` |
+| P14, X41 | Clients that differ in zone, style or path at login can get 40001, even for a plain insert. Before, they only waited for a login | Added after this reading |
+| P39, X12 | A busy write under a trigger that reads `now()` passed through, so a cancel or `statement_timeout` stopped it. As a solo row it may be stored | Added after this reading |
+| P183 | A write with over 1 MB of replies gets 40001 if a definition changes meanwhile. | Added after this reading |
+| X43 | Reads of different clients can have one `now()`, and `xact_rollback` rises | Added after this reading |
+| P100 | `PAUSE` fails while any transaction from before the node's start is open | Yes |
+| P156 | A killed client whose commit waits gets a reset after 5 s, where the manual had 08007. Both mean uncertain | None, and none is needed |
 | P66, P191 | Idle clients outlive a crash only on evidence | Yes |
 | P67, P142, P179 | A node may wait for an operator, and stops at a drill | Yes |
 | P44 | `pg_backend_pid()` pins for life | Yes |
 | P177, X42 | Held writes can get 40001 | Yes |
 | P36, P42 | More cases of 55000 and 0A000 | Yes |
+
+Two of the new promises were cut to fit what [the check](promise-check.md#what-it-found) found: P187 had ended a client at once, and P191 had held for any listed standby.
 
 The shorter manual no longer states that `--jobs` works for `pg_dump` (P160), or that no login takes all the message memory and that it returns after a peak (P161). We saw no sign that those have changed.
