@@ -581,4 +581,3 @@ A model that did not write these read each against the old one. It did not run t
 | Two cases of a killed node's commit in a pause block it by an advisory lock | As strict: `PAUSE` must succeed, and no row may follow |
 | `wrong-killed-nodes-kernel-resends-a-commit-in-a-pause` lets `PAUSE` fail | **Weaker,** in step with the product, but only with 55000 that names the backend, and it must succeed afterwards. No row may be stored either way |
 | The test of orphans drops the idle transaction that was cleared; the seal's must outlast two runs | The first rule was reversed on purpose, and a case now shows the new one. The second is stricter |
-| `TestCurrvalLocksFewOtherSequences` first waits until the backend has reported its counts | **Narrower.** Its chance failures were true: within a second of drawing from many sequences, a computed `currval` may lock all of them. No answer is wrong, and the manual promises no count of locks |

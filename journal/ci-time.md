@@ -129,8 +129,7 @@ A reserve of 8% might save 30 to 40 s. We left it, since it would raise the load
 Two tests waited until no advisory lock was left in their database. But a node that sees eight or more on its server posts a bulletin, which is such a lock, after a slow flush.
 With twelve tests at once on a busy machine one of them failed in 6 of 6 runs. They now count only locks with one key, which is the kind that they take, and it failed in none of 6.
 
-`TestCurrvalLocksFewOtherSequences` failed 36 of 240 runs on busy cores with `backend-affinity`, before and after these changes alike. A backend reports its counts about once a second, and until then `currval` also tries, and so locks,
-the sequences that the client has drawn from in that second. The test now waits for the report, and failed none of 150. The node is unchanged, so those locks remain.
+`TestCurrvalLocksFewOtherSequences` failed 36 of 240 runs on busy cores with `backend-affinity`, before and after these changes alike. A wait in the test hid that, and was taken out again: [the node was at fault](flaky-tests.md#a-test-of-locks-that-failed-once-the-servers-were-faster).
 
 ## A chance failure that was a bug
 

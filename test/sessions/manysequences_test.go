@@ -64,10 +64,6 @@ func TestCurrvalLocksFewOtherSequences(t *testing.T) {
 	t.Parallel()
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		c := drawnFromMany(t, pg)
-		// A backend reports its counts about once a second. Until then, its earlier draws look like the transaction's own.
-		harness.Eventually(t, "the last draw to be reported", func() bool {
-			return c.MustQuery(t, "SELECT pg_stat_get_blocks_fetched('many199_id_seq'::regclass) > 0")[0] == "t"
-		})
 		for i, before := range []string{"SELECT", "SELECT pg_advisory_lock(1)"} {
 			c.MustQuery(t, before)
 			c.MustQuery(t, "BEGIN; SELECT nextval(oid) FROM pg_class WHERE relname = 'many100_id_seq'")
