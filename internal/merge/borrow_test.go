@@ -59,6 +59,8 @@ func TestBacklogsBorrowRoomAndKeepWithinIt(t *testing.T) {
 		if t.Logf("%.0f rows a second, %.0f a flush", m.rate, m.batch); m.batch < 1.5*own {
 			t.Error("the batches have stayed small")
 		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
 		if d.locks.most > nodes*own+common || d.locks.common != common {
 			t.Errorf("%d claims were held at once, and %d of %d have come back", d.locks.most, d.locks.common, common)
 		}
