@@ -26,7 +26,7 @@ A last round on a busy machine found two needless disconnections. A switchover w
 And in the campaign a crash ended all clients of an upgraded node's older process, which reads no standby. The newest process now tells it what the standby has shown.
 
 With [bookmarks](evidence-for-staying.md#asking-the-successor), on PostgreSQL 18, all six faults passed again in one run. The first row came 0 to 103 ms after a direct commit.
-Its judge then excused more than the manual does: any refusal within a transaction, and 57P01 for a client whose last answer came from the *new* leader. It now excuses neither, nor a failure before the fault.
+Its judge then excused more than the manual does: any refusal within a transaction, and 57P01 for a client whose last answer came from the *new* leader. It now excuses neither, nor a failure before the fault. All six passed under that, with no failure but 08007, and the p99 of requests as sent was 7 to 57 ms in the second second.
 
 ## Where the time goes
 
@@ -158,6 +158,7 @@ That was not all. I restarted a server cleanly two or three times, 0 to 200 ms a
 
 So my guess, the cut, was at most the rarer cause. A node that had missed the short run came to the third with the first one's seal, which a quicker node had just overwritten. A seal now has half as many values again, so that a stranger's chance of matching one is the same.
 A node that misses two runs which others have sealed still ends its clients, as a direct connection's restart does.
+`TestPrimaryRestart`, which had once failed by chance, then passed 40 of 40 runs on busy cores. That does not show why it failed.
 
 ## An independent campaign with default settings
 
