@@ -72,3 +72,10 @@ The program had GORM 1.31 and River 0.53, with 72 writers and a listener on each
 
 These stay. While an older process runs, `SHOW SLOW` and `SHOW COSTS` warn that 0.3.1 lacks them. That process also keeps its idle backends for a while, so the new one's clients waited for theirs.
 Not run: systemd, the image, Kubernetes, the RPM package, Arm, Grafana, Patroni and a managed database.
+
+### Again, on the release's code
+
+From a new clone of `9d196d71`, `make demo` ended with a clean audit. The commands of the README and of getting started ran as written, with a local server's address in place of the host.
+Three nodes of `66b5a6c3` were upgraded under the same program by the changelog's steps: no error, and exactly the 11,040 rows of each kind that were confirmed.
+A second run went on to `FINISH UPGRADE`, a new setting, and back to 0.3.1. Its 21,837 rows were right, and its only errors were the 57P01 of River's three listeners at `FINISH UPGRADE`.
+0.3.1 itself still logs the false line about `pause-timeout` as it leaves. By this time the model had read parts of the code.
