@@ -210,3 +210,17 @@ That node's flushes took 39 ms and it fell behind, while the other two's took 7 
 
 None raised the p99 in its first second. The kill's peak came 8 s later, while one survivor was losing 23 to 32% of its CPU to its host; it had lost as much before
 the kill, with fewer clients. Each failure was run once, so the later peaks are not told apart from noise.
+
+## Aims that were last measured before 0.4.0
+
+The manual had these rows until then. Each is of one machine, and of the build that its link describes.
+
+| Aim | Machines | Measured | Verdict |
+|---|---|---|---|
+| A restart with 900 forms in use: other inserts wait 100 ms more than direct ones at most | One | 65 to 82 ms, against 34 to 48. Under load, the backlog lasts 1 to 1.5 s | Met only on a quiet server |
+| The same for a migration | One | 19 ms; seconds under load, if every table changes | Met only on a quiet server |
+| [An upgrade](upgrades.md) with no balancer: no error | One | None in 24 upgrades | Met |
+| [A silent primary](silent-primary.md): inserts flow 2 s after the promotion | One | 1.1 to 1.5 s | Met |
+| [All log in at once](login-storm.md): within twice the cost of their cryptography | One | 10,000 in 4.5 s on four cores with RSA, 1.3 times; in 2.1 s with ECDSA, 3 times. The others keep a p99 of 13 to 31 ms | Met for RSA |
+| [Overload](overload.md): the rate stays, and memory returns | One | 103,000 rows/s against 104,000; from 412 to 115 MB | Met |
+| The same: a quiet table keeps its p99 | One | From 3-10 to 20-40 ms | Missed |

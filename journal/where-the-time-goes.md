@@ -118,6 +118,28 @@ The answer, on build `568233b4`, one run each. No row was lost, doubled or misnu
 Written first. A backlog among many nodes now goes in [one flush, by a ticket](tickets-for-a-backlog.md). One machine showed that only with half the nodes or three eighths of the clients, since it lacks the CPU and the open files for more.
 Do a hundred nodes now hold the full load? And with both servers' clocks known, does a failover pass the audit of times? The cluster is the same, and the release's figures for 3 and 16 nodes are taken on it too.
 
+The answer, on build `c8d3b536`. All six audits were clean, so the failover's early times had been the audit's fault. Hosts took 7 to 11% of the primary's cores.
+
+| | 100 nodes | 16 nodes, one killed at 28 s | 3 nodes | 3 nodes, again |
+|---|---|---|---|---|
+| Rows/s | 67,500 | 72,000 | 65,600 | 68,700 |
+| p50 and p99, ms | 141, 5,400 | 57, 2,300 | 40, 16,900 | 39, 2,300 |
+| The same in the median second | 156, 3,300 | 56, 197 | 32, 14,000 | 36, 226 |
+| Parked; a flush, ms | 164; 43 | 37; 32 | | |
+| The primary: computing; sending; idle | 48%; 27%; 17% | 37%; 23%; 28% | 29%; 17%; 45% | 34%; 20%; 35% |
+| Its CPU for a row, µs | 70 | 55 | 44 | 52 |
+| The worst node's host took; its packets sent again | | | 25%; 7% | 32%; 0.5% |
+
+The primary's shares are its user time, and its system and interrupt time.
+
+- **A hundred nodes now catch up,** and the typical row takes 141 ms where it took 5,300. Once they have caught up, flushes are small again, 73 rows on average, so the primary has little to spare.
+  In the last nine seconds its host took two to three cores. Flushes grew to 280 rows, and the rate still fell to 39,000. The tail stays at seconds: some nodes had a median of 0.7 to 2 s, and a wait for a session's backend had a p99 of 8 s.
+- **Three nodes did worse than on any cluster before, by one machine.** All of the slowest 1% were on one node, and the other two had a p99 of 153 to 252 ms. We replaced that machine and ran again. The new one's host took even more.
+  We ran no older build on this cluster, so that the host is to blame is inferred from its stolen time. Either way, a node that lacks CPU keeps its clients, and nothing moves them to the others.
+- **A failover took 10 s to get over,** not 3. The promotion returned 1.9 s after the crash, and rows flowed in the next second. The backlog then went at 56,000 to 116,000 rows/s, on a successor whose host took 17%. 4,165 rows were uncertain, and 11 refused.
+  In the run before the replacement, the promotion took 3.8 s, and the slow node never caught up.
+- **A killed node** gave the others' clients no error. Their p99 was 484 and 318 ms for two seconds, against 130 to 250 before.
+
 ## What stands in the way
 
 The aim is twice the limit, or 17 ms for the typical request.
@@ -126,4 +148,4 @@ The aim is twice the limit, or 17 ms for the typical request.
 |---|---|---|
 | 3 nodes, once the failover had left no standby | 9 to 12 ms | Within the aim |
 | 3 nodes with the standby | 19 to 36 ms | A flush waits about 11 ms for the standby, where a lone commit waits 2, and 7 ms for its own next message. Both cross the primary's tunnel, on cores that are two thirds busy. We did not separate the two causes |
-| 16 and 100 nodes | 91 ms; behind | Each node flushes by itself, so flushes have 80 to 160 rows, and a row costs the primary 65 to 87 µs against 12. That leaves it too little for a backlog. Larger flushes in a backlog are the next step, and then rows that pass between nodes |
+| 16 and 100 nodes | 57 and 141 ms | Each node flushes by itself, so flushes have 70 to 110 rows, and a row costs the primary 55 to 70 µs against 12. That leaves it little for a backlog. Less would take rows that pass between nodes |
