@@ -20,7 +20,69 @@ Our first runs had all kinds of client at once. On six cores that merged 600 rea
 | `writes` | Send every kind of merged write, with two-phase commits, a second cluster and a standby upstream |
 | `all` | All of those but `touch`, and clients with their own backend |
 
-Reads merged from 2 under way, where the default is 16. Three earlier runs and one with 300 readers had the default.
+Reads merged from 2 under way, where the default is 16. One earlier run, with 300 readers, merged them at the default.
+
+## On the last build
+
+`9d196d71`, with seeds that no earlier run had: 24 runs of 35 or 65 s, 435,032 attempted rows and 394 faults. Two ran at a time on six cores that other work also used, so the rates were low.
+**No row was lost, doubled or shown to another tenant, and no answer was wrong.** Three requests that were to fail anyway got a wrong error code, so 22 runs were clean and two were not.
+
+| Load | PostgreSQL | Seeds | Attempts | Uncertain | Faults | Violations |
+|---|---|---|---|---|---|---|
+| `reads` | 15 | 5001, 5101 | 19,592 | 696 | 27 | 0 |
+| `reads` | 18 | 5051, 5151 | 17,734 | 484 | 36 | 0 |
+| `solo` | 15 | 5002, 5102 | 15,533 | 1,161 | 31 | 0 |
+| `solo` | 18 | 5052, 5152 | 37,436 | 1,830 | 41 | 0 |
+| `touch` | 15 | 5006, 5106 | 49,718 | 1,428 | 37 | 0 |
+| `touch` | 18 | 5056, 5156 | 58,201 | 1,087 | 39 | 0 |
+| `styles` | 15 | 5003, 5103 | 6,452 | 223 | 32 | 0 |
+| `styles` | 18 | 5053, 5153 | 7,831 | 126 | 34 | 1 |
+| `writes` | 15 | 5004, 5104 | 80,652 | 656 | 14 | 0 |
+| `writes` | 18 | 5054, 5154 | 88,712 | 951 | 26 | 0 |
+| `all` | 15 | 5005, 5105 | 14,969 | 1,035 | 35 | 0 |
+| `all` | 18 | 5055, 5155 | 38,202 | 463 | 42 | 2 |
+
+Seed 5051 ran twice. In its first run another program had one node's port for some seconds, which was all that it reported, and it is left out.
+
+By the metrics, 40,609 reads merged, 8,144 leases were lent, 26,619 statements used others' plans, 971 were sent again, and 16,436 rows went solo. By the tables, 44,839 rows shared a transaction, and 274 did so with another zone, style or path.
+189 sessions saw a commit that a failover or crash then lost, and none of them got a further answer. No row reached an old primary in 24 returns, and none committed in 18 pauses of all nodes.
+
+| Open | Times | Cause |
+|---|---|---|
+| A client that is being ended gets 57014 in place of 57P01 | 2 | By the code, the check of a lent backend takes any ending for a cancel. One was a `KILL`; we take the other for a revoked member |
+| A login of a role in `own-backend` that waits through a failover gets 28000 | 1 | The failover had lost commits, and the message is the one for a restored server |
+| Such a login gets 53300 | 1 here, counted as a limit | In an earlier run the cap was 1, a second after the node's start |
+| An upgraded node's older process ends its clients | Once, on `c8d3b536` | It reads the config file 0.1 s after the newest has, and the file had turned invalid in between. That breaks P102 |
+
+These stated limits were met too. A direct connection would not give the first four.
+
+| Limit | Times |
+|---|---|
+| 40001 on a lent backend while a function is replaced | 163 |
+| A refused `SET` ends its session | 11 |
+| 40001 for unproved code that has waited | 1 |
+| `currval()` has forgotten its value | 1 |
+| A merged writer is ended, since the standby had restarted or was new | 33 |
+
+### Checks for each promise
+
+P1 566,512; P2 310,766; P3 193,932; P4 193,932; P5 3,373; P6 6,233; P7 319,444; P8 335,183; P9 1,262; P10 66,848;
+P11 16,279; P12 516,633; P13 235,775; P14 778,408; P16 10,171; P17 319,444; P18 14,813; P19 13,583; P20 5,468; P21 17,207;
+P26 117,503; P29 7,172; P31 203,616; P34 413,903; P35 335,183; P36 662; P38 30,451; P39 5,884; P40 210,526; P41 211,985;
+P44 641; P48 7,765; P49 27,372; P52 211,029; P65 310; P66 394; P79 12; P100 90; P102 7; P103 671;
+P107 50,080; P108 72; P109 394; P118 105,847; P119 23,547; P121 15,940; P123 62,947; P124 245; P125 81,168; P127 30,599;
+P128 8,418; P129 25,200; P130 1,069; P131 62,930; P133 21,388; P135 8; P140 46; P144 103,746; P145 106,481; P147 5,159;
+P148 3,583; P149 11,034; P152 597; P153 6; P156 9; P182 5,680,059; P183 39,993; P184 20,772; P185 12,369; P186 2,904;
+P187 7,249; P188 13,098; P189 420; P190 123,597; P191 3,011; P192 37; P193 95,337.
+
+P16 counts only prepared transactions. The servers ran with `fsync = off` and only processes crashed, so durability was tested against the standby, and not against a disk.
+
+### What no record checks
+
+P15, P23, P27, P28, P30, P33, P42, P50, P67, P68, P69, P70, P71, P74, P75, P76, P78, P104, P110, P111, P114, P116, P117, P120, P122, P126, P132, P134, P136, P137, P139, P141, P142, P143, P146, P150, P151, P154, P155, P157, P158, P159, P160, P161, P162, P163, P164, P165, P166, P167, P168, P169, P170, P171, P172, P173, P174, P175, P176, P177, P178, P179, P180, P181, P194, P195.
+
+Most concern waits, logins, tools, memory or which statements merge, which only the project's own tests cover. P159 was judged only in the self-test. Of P187, an ending within a second was checked, but not its rules for other roles.
+TLS, dropped packets, faults that outlast the timeouts, and a load that excuses almost nothing ran only on earlier builds, two or three times each. No run had more than one standby, three nodes or one machine.
 
 ## Can it fail?
 
@@ -42,7 +104,7 @@ The second was missed by four runs with only the look's verdict blinded. The nod
 
 ## What it found
 
-In about 50 runs on earlier builds, with 2.7 million attempts and 1,300 faults, no row was lost, doubled or shown to another tenant.
+In over 50 runs on earlier builds, with over 2.7 million attempts and 1,300 faults, no row was lost, doubled or shown to another tenant.
 
 | Finding | Outcome |
 |---|---|
@@ -72,4 +134,4 @@ In about 50 runs on earlier builds, with 2.7 million attempts and 1,300 faults, 
 | A count of 0 under a `now()` trigger may rest on a commit that is then lost, but its client must be ended | It shares no commit, so P119 does not apply, and directly it is the same |
 | The campaign's own DDL commits synchronously, and its wait for the nodes to find a primary is bounded | It had lost an acknowledged grant, and had kept the standby away for 75 s |
 | The nodes have `pg_backend_pid` in `plain-functions`, and the standby has a slot | The changelog's steps |
-| The 40001s, the second after a `REVOKE` and the ended writers above are counted as known limits | The manual states each. The counts are below |
+| The 40001s, the second after a `REVOKE`, the ended writers and a login past the cap on pins are counted as limits, and fail only a strict run | The manual states each, some only since these runs |
