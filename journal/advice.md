@@ -129,8 +129,8 @@ The prices were then frozen, and tried on seeds 41 to 44, on the quiet machine, 
 All 39 held the gain in rate. The ends are typically a factor of three apart, or nearly five for reads with parameters, which may be prepared or not. The mix of 36 tables is always near the lower end.
 
 **The line for fewer clients failed its test.** With 64 clients it held 4 of 9: I had guessed that reads need 200 clients to merge, and five loads of reads gained 1.25 to 6.4 where it foretold none.
-A rule that allowed for either held all of seven loads, with ranges such as 0.25 to 8. It now goes by the clients that are at a read. That was set after these runs, and never tried on the quiet machine.
-On four busy cores its last form but one held 5 of 7.
+A rule that allowed for either held all of seven loads, with ranges such as 0.25 to 8. It now goes by the clients that are at a read. That was set after these runs.
+On four busy cores its last form but one held 5 of 7. On the final build and the new seed 945, with 64 clients, it held the gain in CPU for 9 of 10 and that in rate for 6. Each miss was an overestimate.
 
 Five real programs ran twice each, with their own 32 to 65 connections, on a busy machine. They were not fitted to, but an earlier run of them had shown that the clients must be counted.
 

@@ -64,6 +64,15 @@ The same machine, two runs each of `carpoolbench tenancy --rounds 1 'flood-tenan
 
 **Both are missed,** by as much as a table's flood is by this method (3 to 6 times). The median is 1.3 to 2.1 times its own, and no request went unserved. No direct client ran beside these.
 
+The second design, [at most two flushes at a time](two-flights.patch), then took turns with the first on those two loads. Every audit was clean.
+
+| Three runs of 3 s | The quiet clients' p99, ms | With two flushes at most | The flood, thousand rows a second | With two at most |
+|---|---|---|---|---|
+| A tenant's flood | 12.9, 12.3, 10.7 | 8.6, 9.6, 11.5 | 118, 132, 143 | 115, 122, 126 |
+| A role's | 14.4, 14.2, 13.4 | 9.0, 10.0, 11.0 | 118, 117, 131 | 131, 139, 134 |
+
+It takes a quarter off, which is still about three times the clients' own. A fixed two would bound a larger or a distant server, so it stays out.
+
 ## What stops it
 
 Two designs were built, quiet queues and a bound on a queue's flushes, and [three more](overload.md#whose-delay-it-is) for a node whose own cores are full. The first is kept.

@@ -60,3 +60,8 @@ The load generator cannot send a unit in the three modes that are blank. With th
 | Upserts had less than half the batch of inserts | A queue for each zone | [One statement for all styles](one-statement-a-table.md) |
 | Units and calls roll back 1 to 7% of their flushes | By the log, mostly duplicates: in small flushes of units, which have no guards, and past the guards of calls | None |
 | Hot keys that do not fold roll back 2 to 3% | A key's repeats have statements of their own, and so no guards | None. Arrays for them would cost more than the rollbacks |
+
+## On a quiet machine, and on disk
+
+`e7160e36`, with eight cores for the server and its log on the disk; one run each, with clean audits. With 2, 4 and 8 clients the merged rate was 0.93, 0.92 and 0.91 of passing through, so that gap is real.
+A table on disk (`--server disk --prefill 2000000`, 4,000 clients) got 57,000 rows/s merged, and 17,000 passed through.
