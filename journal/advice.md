@@ -128,6 +128,10 @@ The prices were then frozen, and tried on seeds 41 to 44, on the quiet machine, 
 
 All 39 held the gain in rate. The ends are typically a factor of three apart, or nearly five for reads with parameters, which may be prepared or not. The mix of 36 tables is always near the lower end.
 
+On the final build, with seeds 951 to 953, it held 26 of 30 in CPU and 27 in rate. So that is just short of nine in ten. Two loads gained more than their ranges.
+The mix of 36 tables gained 0.31, 0.56 and 0.65 in CPU, under lower ends of 0.74, 0.68 and 0.55. After a warm-up of only 4 s it had gained 0.26, 0.43 and 0.60, so a cold node is not the main cause.
+That is below the 0.70 to 1.07 above. We did not run both builds on the same seeds, so we do not know whether the seeds or the node's changes since are to blame.
+
 **The line for fewer clients failed its test.** With 64 clients it held 4 of 9: I had guessed that reads need 200 clients to merge, and five loads of reads gained 1.25 to 6.4 where it foretold none.
 A rule that allowed for either held all of seven loads, with ranges such as 0.25 to 8. It now goes by the clients that are at a read. That was set after these runs.
 On four busy cores its last form but one held 5 of 7. On the final build and the new seed 945, with 64 clients, it held the gain in CPU for 9 of 10 and that in rate for 6. Each miss was an overestimate.

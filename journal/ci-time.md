@@ -107,7 +107,7 @@ A sample of `test/access`, whose crowds run flat out, gained nothing from huge p
 | `max_connections` of 300 or 400 | -5% of sessions, but nothing once shared memory has huge pages, in merging. A node's default budget follows it |
 | Never dropping a database | Six times the CPU with twenty tests at once |
 
-### The target is probably still missed
+### The target is still missed
 
 | Step, in seconds of CPU | 13545dbe | af9607b1 |
 |---|---|---|
@@ -119,7 +119,7 @@ A sample of `test/access`, whose crowds run flat out, gained nothing from huge p
 | `test-drivers` | 1,403 | 1,135 |
 | All steps | 24,331 | 20,684 |
 
-Both ran beside other work, the first beside more, and the second has more tests. They took 1,414 and 1,082 s. From 940 s on a quiet machine, 15% less CPU gives about 800 s, which we have not measured.
+Both ran beside other work, the first beside more, and the second has more tests. They took 1,414 and 1,082 s. From 940 s on a quiet machine, we expected about 800 s. But `7f6da1f0`, with the machine to itself, took 914 s and 22,600 s of CPU. `test-long` ended last, 78 s after any other.
 
 What stands in the way: from its tenth minute on, the second run left 10 to 14% of the cores idle. Sleeping tests then hold the slots, and the rule that admits more keeps 15% spare.
 A reserve of 8% might save 30 to 40 s. We left it, since it would raise the load beside tests of timing. The rest is spread thinly, or is the workload of tests that run flat out for a fixed time.
