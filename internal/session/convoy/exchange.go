@@ -159,7 +159,7 @@ func (t *trip) giveCopy(i int) {
 	}
 	k := t.driver.Copy(g.form)
 	g.copy = k
-	g.fresh = k.Serial == 0 || k.Desc == nil || !g.held.Covered || k.At <= t.driver.KnownSince(g.held) || t.left-plain.Moment(t.lane.shakenAt.Load()) < settling
+	g.fresh = !k.Holds(g.form.CopyKey) || k.Desc == nil || !g.held.Covered || k.At <= t.driver.KnownSince(g.held) || t.left-plain.Moment(t.lane.shakenAt.Load()) < settling
 	if g.fresh {
 		t.driver.Renew(k)
 		l.Send = wire.AppendParse(wire.AppendClose(l.Send, wire.KindStatement, k.Name), k.Name, g.form.SQL, g.form.Types)
@@ -177,6 +177,9 @@ func (t *trip) encodeRead(i, n int) {
 		return
 	} else if g.form.Loose && t.driver.Verdict(new(plain.Parse(r.sql, g.form.Dialect, g.form.Types))) != g.verdict { // its values matter
 		t.blame(n, form.Failed)
+		return
+	} else if !r.custom && !g.copy.Holds(g.form.CopyKey) {
+		t.settle(n, alone)
 		return
 	}
 	var name []byte

@@ -32,9 +32,10 @@ func (s *Sharer) keyOf(st *prepared.Statement) []byte {
 
 // Find returns a copy to which the statement that has just been admitted may be bound, or nil.
 func (s *Sharer) Find(st *prepared.Statement) *residue.Copy {
-	k := s.Residue.Copies()[string(s.keyOf(st))]
+	key := s.keyOf(st)
+	k := s.Residue.Copies()[string(key)]
 	switch {
-	case k == nil || k.Serial == 0:
+	case !k.Holds(string(key)):
 		return nil
 	case !st.Summary.Plannable: // a BEGIN or the like names nothing, and serves all
 		return k
@@ -94,7 +95,7 @@ func (s *Sharer) Place(st *prepared.Statement, most int, starred bool) *residue.
 func (s *Sharer) renew(k *residue.Copy, st *prepared.Statement, starred bool) {
 	now := plain.Now()
 	st.Kept = s.Serials.Add(1)
-	*k = residue.Copy{Name: k.Name, Serial: st.Kept, Starred: starred, Profile: s.step.profile, At: now, Used: now}
+	*k = residue.Copy{Key: k.Key, Name: k.Name, Serial: st.Kept, Starred: starred, Profile: s.step.profile, At: now, Used: now}
 	if s.step.copy = k; (!starred || s.step.held.Code) && s.mayOffer(st) { // a guard for code covers row types
 		if k.Desc = st.Desc; !s.isBare(st) {
 			s.learnTypes()
