@@ -29,7 +29,7 @@ func (a *attempt) authenticate(ctx context.Context, login backend.Login, console
 		return found, err
 	}
 	if console {
-		if judge := a.inOutage(login.User); judge != nil {
+		if judge := a.inOutage(ctx, login.User); judge != nil {
 			found, err := a.examine(ctx, judge, login, allowed)
 			if c, ok := judge.(configured); ok { // the client's keys have the node's own salt, which the database would refuse later
 				found.secret = c.secret

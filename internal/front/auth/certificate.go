@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/certs"
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
 )
 
@@ -24,14 +25,13 @@ type certificate struct {
 }
 
 func readCertificate(certFile, keyFile, clientsFile string) (certificate, error) {
-	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+	pair, err := certs.ReadPair(certFile, keyFile)
 	if err != nil {
 		return certificate{}, fmt.Errorf("tls-cert and tls-key: %w", err)
 	}
 	config := serverTLS(&pair)
 	if clientsFile != "" {
-		config.ClientAuth = tls.VerifyClientCertIfGiven
-		config.ClientCAs, err = readAuthorities(clientsFile)
+		err = askClients(config, clientsFile)
 	}
 	return certificate{config, password.Binding(pair.Leaf), certFile, keyFile, clientsFile, pair, time.Now()}, err
 }

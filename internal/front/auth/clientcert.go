@@ -1,28 +1,38 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
+	"slices"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/certs"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
-// readAuthorities reads those that sign clients' certificates.
-func readAuthorities(file string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(file)
-	authorities := x509.NewCertPool()
-	if err == nil && !authorities.AppendCertsFromPEM(text) {
-		err = errors.New("it has no certificate in PEM form")
+// askClients has a configuration take the certificates that the authorities in a file have signed.
+func askClients(config *tls.Config, file string) error {
+	all, unusable, err := certs.ReadAll(file)
+	roots := slices.DeleteFunc(slices.Clone(all), func(c *x509.Certificate) bool { return !certs.IsRoot(c) })
+	if err = cmp.Or(err, errors.Join(unusable...)); err == nil && len(roots) == 0 {
+		err = errors.New("it has no root; add the certificate that has signed its authorities")
 	}
 	if err != nil {
-		return nil, fmt.Errorf("tls-client-ca: %w", err)
+		return fmt.Errorf("tls-client-ca: %w", err)
 	}
-	return authorities, nil
+	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, certs.Pool(all)
+	anchors := certs.Pool(roots)
+	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		if len(state.PeerCertificates) > 0 {
+			_, err = certs.Client.Verify(state.PeerCertificates, anchors, config.ClientCAs)
+		}
+		return err
+	}
+	return nil
 }
 
 // checkCertificate demands a verified one whose Common Name is the role's, as the server's method cert does.
@@ -31,7 +41,7 @@ func (a *attempt) checkCertificate() error {
 	if !encrypted || len(conn.ConnectionState().VerifiedChains) == 0 {
 		return wire.Fatalf("28000", "connection requires a valid client certificate")
 	}
-	if conn.ConnectionState().VerifiedChains[0][0].Subject.CommonName != a.origin.user {
+	if certs.CommonName(conn.ConnectionState().VerifiedChains[0][0]) != a.origin.user {
 		return a.certificateRefused()
 	}
 	return nil

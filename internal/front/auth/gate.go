@@ -39,7 +39,7 @@ type Database interface {
 	SetWarden(pool.Warden)
 	Own() backend.Login
 	OnOwnRefusal(func(backend.Secret))
-	ConfiguredSecret() backend.Secret
+	ConfiguredSecret(context.Context) backend.Secret
 	Home() string
 	Vouches() bool
 	HasIdentRule(context.Context, backend.Login, backend.Replication) (bool, error)

@@ -6,6 +6,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // configured admits the proxy's own user to the console while no server can be asked, by the password that the node's settings give it.
@@ -15,8 +16,7 @@ type configured struct {
 }
 
 // configuredAuthority returns nil if they give none, or one that the database has refused.
-func (r *realm) configuredAuthority(decoyKey string) authority {
-	secret := r.db.ConfiguredSecret()
+func (r *realm) configuredAuthority(secret backend.Secret, decoyKey string) authority {
 	if refused := r.ownRefused.Load(); secret.IsZero() || refused != nil && *refused == secret {
 		return nil
 	}
@@ -31,17 +31,43 @@ func (c configured) lookUp(context.Context, string) (storedPassword, error) {
 	return storedPassword{available: true, recalled: true, entry: entry{verifier: c.verifier, needed: true}}, nil
 }
 
+// passwordless is a host that may have a withdrawn password, and so admits only clients that need none.
+type passwordless struct{ authority }
+
+func (p passwordless) try(ctx context.Context, login backend.Login) (logins.Admission, error) {
+	if !login.Secret.IsZero() {
+		return logins.Admission{}, errUnchecked
+	}
+	return p.authority.try(ctx, login)
+}
+
 // inOutage returns who can judge a console login that is not remembered while there is no primary, or nil.
-func (a *attempt) inOutage(user string) authority {
+// A host that may be stale judges only the proxy's own user, and a password only if it has the one in the node's settings.
+func (a *attempt) inOutage(ctx context.Context, user string) authority {
 	r := a.realm
 	own := user == r.db.Own().User
+	var host pool.Candidate
+	var byHost authority
 	if r.candidate != nil {
-		if db, judges := r.candidate(own); judges {
-			return stampedAuthority{liveAuthority: newLiveAuthority(db, r.live.query, nil, a.gate.log)}
+		var found bool
+		if host, found = r.candidate(own); found {
+			byHost = stampedAuthority{liveAuthority: newLiveAuthority(host, r.live.query, nil, a.gate.log)}
 		}
 	}
-	if own && r.db.Down() {
-		return r.configuredAuthority(a.gate.decoyKey)
+	if host.Latest && byHost != nil || !own || !r.db.Down() {
+		return byHost
 	}
-	return nil
+	login := backend.Login{Database: r.db.Home(), User: user, Secret: r.db.ConfiguredSecret(ctx)}
+	bySettings := r.configuredAuthority(login.Secret, a.gate.decoyKey)
+	if byHost == nil {
+		return bySettings
+	}
+	admission, err := host.Verify(ctx, login, logins.Stamp{})
+	switch trusts := admission.Method == backend.Trust; {
+	case err == nil && trusts && !host.Behind, err == nil && !trusts && bySettings != nil: // or nobody could send USE
+		return byHost
+	case bySettings != nil:
+		return bySettings
+	}
+	return passwordless{byHost}
 }

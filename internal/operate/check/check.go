@@ -75,6 +75,7 @@ func oneUpstream(ctx context.Context, cfg *config.Config, nodes int, log *slog.L
 	if !db.standby && len(upstream.Hosts()) > 1 {
 		findings = append(findings, db.hosts(upstream))
 	}
+	findings = append(findings, supplied(ctx, upstream, cfg.Backend.Supplied.RoleNames())...)
 	findings = append(findings, logins(ctx, cfg, upstream, log)...)
 	if !db.standby {
 		findings = append(findings, db.durability(), db.checkpoints(), db.memory(), db.failover())
@@ -119,6 +120,20 @@ func listeners(cfg *config.Config) Finding {
 		}
 	}
 	return finding
+}
+
+// supplied tries the passwords that the node has by itself.
+func supplied(ctx context.Context, upstream *primary.Upstream, roles []string) (findings []Finding) {
+	const s subject = "roles' passwords"
+	for _, role := range roles {
+		if err := upstream.TrySupplied(ctx, role); err != nil {
+			findings = append(findings, s.is(Failed, "%v", err))
+		}
+	}
+	if len(roles) > 0 && len(findings) == 0 {
+		return []Finding{s.is(OK, "each role in backend-password-roles has a password, and the database refuses none")}
+	}
+	return findings
 }
 
 const clientLogins subject = "clients' logins"

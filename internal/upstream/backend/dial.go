@@ -45,10 +45,14 @@ func (d *Dialer) dialHost(ctx context.Context, t *target, h host, login Login, k
 			return dialIn(t, login)
 		})
 	}
+	own := kind == Own && login.User == t.own.User
+	if own {
+		dial = d.reportingRefusals(h, dial)
+	}
 	if t.supplied.Covers(login.User) {
 		return d.dialSupplied(ctx, t.supplied, h, login, kind, dial)
-	} else if kind == Own && login.User == t.own.User {
-		return h.password.logIn(login, d.reportingRefusals(h, dial))
+	} else if own {
+		return h.password.logIn(login, dial)
 	}
 	return dial(login)
 }

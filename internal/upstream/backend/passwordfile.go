@@ -1,9 +1,11 @@
 package backend
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -57,8 +59,14 @@ func (p *ownPassword) logIn(login Login, dial func(Login) (*Conn, error)) (*Conn
 }
 
 // ConfiguredSecret returns the password that the settings and their files now give the proxy's own login, at the first host.
-func (d *Dialer) ConfiguredSecret() Secret {
-	text, _ := d.target.Load().hosts[0].password.read() // an unreadable one is none
+// One that cannot be read is none.
+func (d *Dialer) ConfiguredSecret(ctx context.Context) Secret {
+	t, text := d.target.Load(), ""
+	if h := t.hosts[0]; t.supplied.Covers(t.own.User) {
+		text, _ = t.supplied.Since(ctx, h.key(t.own.User), time.Now())
+	} else {
+		text, _ = h.password.read()
+	}
 	return password.FromText(text)
 }
 

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"maps"
@@ -17,7 +18,7 @@ type Change struct {
 	next *target
 }
 
-// Reread takes the settings that a reload has found.
+// Reread takes the settings that a reload has found, and tries the passwords of a new source or role.
 func (d *Dialer) Reread(config Config) (Change, error) {
 	next, err := config.resolve()
 	if err != nil {
@@ -26,6 +27,11 @@ func (d *Dialer) Reread(config Config) (Change, error) {
 	t := d.target.Load()
 	if config.URL != t.source.URL && (next.own.User != t.own.User || next.own.Database != t.own.Database || !maps.Equal(next.params, t.params)) {
 		return Change{}, errors.New("upstream: its user, database and server settings change only with UPGRADE or a restart")
+	}
+	for _, role := range next.supplied.Succeed(t.supplied) {
+		if err := d.trySupplied(context.Background(), next, role); err != nil {
+			return Change{}, err
+		}
 	}
 	return Change{d, next}, nil
 }

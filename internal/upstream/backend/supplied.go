@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
@@ -16,7 +17,7 @@ const codeUnsupplied = "58000"
 // dialSupplied logs in as a role whose password the node has by itself. A client's secret is only tried, so that the server checks it.
 func (d *Dialer) dialSupplied(ctx context.Context, source *credential.Source, h host, login Login, kind Kind, dial func(Login) (*Conn, error)) (c *Conn, err error) {
 	if kind == Own || login.Secret.IsZero() {
-		c, err = d.dialFetched(ctx, source, credential.Key{Role: login.User, Network: h.network, Address: h.address}, login, dial)
+		c, err = d.dialFetched(ctx, source, h.key(login.User), login, dial)
 	} else {
 		c, err = dial(login)
 	}
@@ -30,7 +31,10 @@ func (d *Dialer) dialSupplied(ctx context.Context, source *credential.Source, h 
 func (d *Dialer) dialFetched(ctx context.Context, source *credential.Source, key credential.Key, login Login, dial func(Login) (*Conn, error)) (*Conn, error) {
 	var refused string
 	for _, since := range []time.Time{{}, time.Now()} {
-		text, err := source.Since(ctx, key, since)
+		text, err := source.Accepted(key), error(nil)
+		if text == "" || !since.IsZero() {
+			text, err = source.Since(ctx, key, since)
+		}
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		} else if err != nil {
@@ -42,23 +46,72 @@ func (d *Dialer) dialFetched(ctx context.Context, source *credential.Source, key
 		}
 		login.Secret = password.FromText(text)
 		c, err := dial(login)
-		// The methods that ask another service, such as pam, refuse a password with 28000.
-		if r, ok := errors.AsType[*Refusal](err); !ok || r.Late || r.Method == Unreached || r.Err.Class() != "28" {
+		if err == nil {
+			source.NoteAccepted(key, text)
+		}
+		if !refusesPassword(err) {
 			return c, err
 		}
+		source.NoteRefused(key, text)
 		refused = text
 	}
-	e := wire.Fatalf(codeUnsupplied, `the database refuses the password that the proxy's %s gives for user "%s"`, source.Setting(), login.User)
-	if oddity := credential.Oddity(refused); oddity != "" {
-		e.Hint = "That password " + oddity + "."
-	}
-	return nil, &Refusal{Err: e}
+	return nil, refusalOfSupplied(source, login.User, refused)
 }
 
-// AskedOfClients is the method for which a login's backends need a client's secret.
-func (c *Conn) AskedOfClients() Method {
-	if c.Supplied {
-		return Trust
+// refusesPassword also counts 28000, with which the methods that ask another service, such as pam, refuse one.
+func refusesPassword(err error) bool {
+	r, refused := errors.AsType[*Refusal](err)
+	return refused && !r.Late && r.Method != Unreached && r.Err.Class() == "28"
+}
+
+func refusalOfSupplied(source *credential.Source, user, text string) error {
+	e := wire.Fatalf(codeUnsupplied, `the database refuses the password that the proxy's %s gives for user "%s"`, source.Setting(), user)
+	if oddity := credential.Oddity(text); oddity != "" {
+		e.Hint = "That password " + oddity + "."
 	}
-	return c.Method
+	return &Refusal{Err: e}
+}
+
+// Unsupplied reports whether a login has failed for the password that the node has by itself, whose source may soon catch up.
+func (r *Refusal) Unsupplied() bool { return r.Err.Code == codeUnsupplied && r.Method == Unreached }
+
+func (h host) key(role string) credential.Key {
+	return credential.Key{Role: role, Network: h.network, Address: h.address}
+}
+
+// Supplies reports whether the node has a role's password by itself.
+func (d *Dialer) Supplies(role string) bool { return d.target.Load().supplied.Covers(role) }
+
+// TrySupplied fetches a role's password, and has the primary check it, unless another is known to work.
+// It is no error if the server cannot be asked, or keeps the role out for another reason.
+func (d *Dialer) TrySupplied(ctx context.Context, role string) error {
+	return d.trySupplied(ctx, d.target.Load(), role)
+}
+
+func (d *Dialer) trySupplied(ctx context.Context, t *target, role string) error {
+	h, listed := t.hostAt(d.Primary())
+	if !listed {
+		h = t.hosts[0]
+	}
+	text, err := t.supplied.Since(ctx, h.key(role), time.Now())
+	if err != nil {
+		return fmt.Errorf("%s: no password for role %q: %w", t.supplied.Setting(), role, err)
+	} else if !listed || t.supplied.Accepted(h.key(role)) != "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, d.config.ConnectTimeout)
+	defer cancel()
+	login := Login{Database: t.own.Database, User: role, Secret: password.FromText(text)}
+	_, err = d.tryRoutes(t, h, func(h host) (*Conn, error) {
+		c, err := connect(ctx, &d.target, h, t.directTLS, d.config.SessionSilence)
+		if err != nil {
+			return nil, err
+		}
+		defer c.Hangup()
+		return nil, c.within(ctx, func() error { return c.logIn(t, login, map[string]string{"user": role, "database": login.Database}) })
+	})
+	if refusesPassword(err) {
+		return refusalOfSupplied(t.supplied, role, text)
+	}
+	return nil
 }

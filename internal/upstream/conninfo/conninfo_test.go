@@ -86,17 +86,3 @@ func TestCommonNameEscapesNoAuthoritysLimits(t *testing.T) {
 		t.Error("an authority for other.example has vouched for db.example")
 	}
 }
-
-func TestCertificateForAnotherPurposeIsRefused(t *testing.T) {
-	netscape := func(bits byte) []pkix.Extension {
-		return []pkix.Extension{{Id: netscapeType, Value: []byte{3, 2, 0, bits}}}
-	}
-	for c, want := range map[*x509.Certificate]bool{
-		{}: true, {KeyUsage: x509.KeyUsageDigitalSignature, Extensions: netscape(0x40)}: true,
-		{KeyUsage: x509.KeyUsageCRLSign}: false, {Extensions: netscape(0x80)}: false,
-	} {
-		if suitsServer(c) != want {
-			t.Errorf("usage %d with %v: want %t", c.KeyUsage, c.Extensions, want)
-		}
-	}
-}

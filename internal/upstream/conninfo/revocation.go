@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/certs"
 )
 
 // checkRevocation follows libpq: if the file is in PEM form, it must have a current list for each certificate below the root,
@@ -36,10 +38,7 @@ func checkRevocation(chain []*x509.Certificate, path string) error {
 	return nil
 }
 
-func endsAtRoot(chain []*x509.Certificate) bool {
-	last := chain[len(chain)-1]
-	return slices.Equal(last.RawIssuer, last.RawSubject)
-}
+func endsAtRoot(chain []*x509.Certificate) bool { return certs.IsRoot(chain[len(chain)-1]) }
 
 //nolint:staticcheck // the newer parser refuses lists of version 1, which openssl writes by default
 func findInLists(text []byte, c, issuer *x509.Certificate) (covered, revoked bool) {

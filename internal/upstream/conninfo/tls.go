@@ -2,17 +2,15 @@ package conninfo
 
 import (
 	"cmp"
-	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/asn1"
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"strings"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/certs"
 )
 
 // tlsFor returns how to encrypt a connection to a host, and whether it may do without.
@@ -73,7 +71,7 @@ func (o options) clientCertificates() ([]tls.Certificate, error) {
 	if file == "" || o["sslcertmode"] == "disable" {
 		return nil, nil
 	}
-	certificate, err := tls.LoadX509KeyPair(file, key)
+	certificate, err := certs.ReadPair(file, key)
 	return []tls.Certificate{certificate}, err
 }
 
@@ -82,55 +80,14 @@ func readRoots(path string) (*x509.CertPool, error) {
 	if path == "" || path == "system" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
-		return nil, errors.New("it has no certificate in PEM form that Go can read")
-	}
-	return roots, nil
+	all, _, err := certs.ReadAll(path) // a system's bundle has some that Go cannot use
+	return certs.Pool(all), err
 }
 
-func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) ([][]*x509.Certificate, error) {
-	if !suitsServer(chain[0]) {
-		return nil, errors.New("the certificate's key usage or Netscape type is not that of a server")
-	}
-	intermediates := x509.NewCertPool()
-	if roots != nil { // libpq follows a chain past those that are not roots
-		intermediates = roots.Clone()
-	}
-	for _, c := range chain[1:] {
-		intermediates.AddCert(c)
-	}
-	chains, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates})
-	if chains = slices.DeleteFunc(chains, hasWeakKey); err == nil && len(chains) == 0 {
-		err = fmt.Errorf("a certificate has an RSA key of less than %d bits", leastRSA)
-	}
+// verifyChain prefers a chain that goes on past those of roots that are no roots, as libpq's does.
+func verifyChain(sent []*x509.Certificate, roots *x509.CertPool) ([][]*x509.Certificate, error) {
+	chains, err := certs.Server.Verify(sent, roots, roots)
 	return chains[max(0, slices.IndexFunc(chains, endsAtRoot)):], err
-}
-
-var netscapeType = asn1.ObjectIdentifier{2, 16, 840, 1, 113730, 1, 1}
-
-// suitsServer has the tests of purpose that OpenSSL makes and Go does not.
-func suitsServer(c *x509.Certificate) bool {
-	const usages, serverBit = x509.KeyUsageDigitalSignature | x509.KeyUsageKeyEncipherment | x509.KeyUsageKeyAgreement, 1
-	return (c.KeyUsage == 0 || c.KeyUsage&usages != 0) && !slices.ContainsFunc(c.Extensions, func(e pkix.Extension) bool {
-		var types asn1.BitString
-		_, _ = asn1.Unmarshal(e.Value, &types) // an unreadable one has no bits
-		return e.Id.Equal(netscapeType) && types.At(serverBit) == 0
-	})
-}
-
-// leastRSA is what OpenSSL demands by default.
-const leastRSA = 2048
-
-func hasWeakKey(chain []*x509.Certificate) bool {
-	return slices.ContainsFunc(chain, func(c *x509.Certificate) bool {
-		key, ok := c.PublicKey.(*rsa.PublicKey)
-		return ok && key.Size()*8 < leastRSA
-	})
 }
 
 // verifyName follows libpq: the Common Name counts if the certificate has no other name of the host's kind,
@@ -141,7 +98,7 @@ func verifyName(chain []*x509.Certificate, host string) error {
 		return leaf.VerifyHostname(host)
 	}
 	if isAddress && len(leaf.IPAddresses) == 0 || !isAddress && len(leaf.DNSNames) == 0 {
-		leaf.DNSNames = append(slices.Clip(leaf.DNSNames), leaf.Subject.CommonName)
+		leaf.DNSNames = append(slices.Clip(leaf.DNSNames), certs.CommonName(&leaf))
 	}
 	if isAddress && slices.Contains(leaf.DNSNames, host) {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 )
 
 // Config names the roles whose passwords the node has by itself, and their source.
@@ -21,10 +22,21 @@ func (c Config) Validate() error {
 	case len(c.Roles) > 0 && (c.Dir == "") == (c.Command == ""):
 		return errors.New("backend-password-roles: give either backend-password-dir or backend-password-command")
 	}
-	for _, role := range c.Roles {
+	for _, role := range c.RoleNames() {
+		if strings.ContainsAny(role, `*"`) || strings.Contains(role, ", ") {
+			return fmt.Errorf("backend-password-roles: %q is not one role's name; list each by itself, with no quotes or pattern", role)
+		}
 		if role == "" || c.Dir != "" && (!filepath.IsLocal(role) || filepath.Base(role) != role) {
 			return fmt.Errorf("backend-password-roles: %q cannot be the name of a file", role)
 		}
 	}
 	return nil
+}
+
+// RoleNames returns Roles without the spaces that a list such as "a, b" has.
+func (c Config) RoleNames() (roles []string) {
+	for _, role := range c.Roles {
+		roles = append(roles, strings.TrimSpace(role))
+	}
+	return roles
 }

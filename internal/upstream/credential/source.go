@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	keptFor    = 24 * time.Hour // unless it is refused, so that an outage of its source costs nothing while it works
+	keptFor    = time.Minute // one that the server has accepted is kept until it is refused
 	maxFetched = 10000
 )
 
@@ -28,20 +29,42 @@ type Key struct{ Role, Network, Address string }
 
 // Source is safe for concurrent use. Logins that need the same password share one fetch.
 type Source struct {
-	config  Config
-	timeout time.Duration
-	fetched recent.Cache[Key, string]
+	config   Config
+	roles    []string
+	timeout  time.Duration
+	fetched  recent.Cache[Key, string]
+	accepted *sync.Map // for each Key, the password that has last worked
 }
 
 // NewSource fetches nothing yet. The command gets timeout to finish.
 func NewSource(config Config, timeout time.Duration) *Source {
-	s := &Source{config: config, timeout: timeout}
+	s := &Source{config: config, roles: config.RoleNames(), timeout: timeout, accepted: &sync.Map{}}
 	s.fetched.MaxAge, s.fetched.Capacity, s.fetched.Load = keptFor, maxFetched, s.fetch
 	return s
 }
 
 // Covers reports whether the source is for a role.
-func (s *Source) Covers(role string) bool { return slices.Contains(s.config.Roles, role) }
+func (s *Source) Covers(role string) bool { return slices.Contains(s.roles, role) }
+
+// Succeed has a new source go on with the passwords that work under an old one, and returns the roles that are new to it.
+func (s *Source) Succeed(old *Source) (roles []string) {
+	s.accepted = old.accepted
+	same := s.config.Dir == old.config.Dir && s.config.Command == old.config.Command
+	return slices.DeleteFunc(slices.Clone(s.roles), func(role string) bool { return same && old.Covers(role) })
+}
+
+// Accepted returns the password that has last worked, or "". So an outage of its source costs nothing.
+func (s *Source) Accepted(key Key) string {
+	stored, _ := s.accepted.Load(key)
+	password, _ := stored.(string)
+	return password
+}
+
+// NoteAccepted takes a password that has worked.
+func (s *Source) NoteAccepted(key Key, password string) { s.accepted.Store(key, password) }
+
+// NoteRefused takes one that has not.
+func (s *Source) NoteRefused(key Key, password string) { s.accepted.CompareAndDelete(key, password) }
 
 // Setting names the source, for errors.
 func (s *Source) Setting() string {
@@ -86,7 +109,7 @@ func (s *Source) run(key Key) (string, error) {
 		return "", fmt.Errorf("it did not finish within connect-timeout (%s)", s.timeout)
 	} else if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		return "", fmt.Errorf("%w: %.500s", err, bytes.TrimSpace(exit.Stderr))
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, exec.ErrWaitDelay) { // which only says that it has left a process behind
 		return "", err
 	}
 	return fromText(printed)

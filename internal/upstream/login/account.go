@@ -69,7 +69,7 @@ func (all *Accounts) Open(login backend.Login, kind backend.Kind) *Account {
 		all.effects.Step(ledger.Enrol{Group: a.group})
 		a.tendLending(time.Now())
 	}
-	if a.secret.IsZero() && !login.Secret.IsZero() {
+	if a.secret.IsZero() && !a.supplied {
 		a.secret = login.Secret
 	}
 	if a.defaults == nil {
@@ -99,7 +99,8 @@ type Account struct {
 
 	secret   backend.Secret    // the newest that the server has accepted
 	heard    backend.Secret    // the same, in another process
-	checked  bool              // the server asks for a secret
+	checked  bool              // the server asks for a client's secret
+	supplied bool              // it asks for one that the node has by itself
 	defaults *backend.Defaults // the newest that a backend has read
 	changes  int               // of defaults
 	roleHash string            // as that backend had it
@@ -223,7 +224,7 @@ func (a *Account) With(startup settings.Startup) int      { return a.byStartup[s
 func (a *Account) Startups() int                          { return len(a.byStartup) }
 func (a *Account) Defaults() *backend.Defaults            { return a.defaults }
 func (a *Account) ConnectionLimits() (role, database int) { return a.rights.Limits() }
-func (a *Account) HasSecret() bool                        { return !a.secret.IsZero() }
+func (a *Account) HasSecret() bool                        { return !a.secret.IsZero() || a.supplied }
 func (a *Account) Checked() bool                          { return a.checked }
 func (a *Account) AtRisk() bool                           { return a.standing.AtRisk() }
 

@@ -12,7 +12,24 @@ import (
 // This file takes what new backends show of a login.
 
 // NoteMethod takes what the server has just asked of the login.
-func (a *Account) NoteMethod(asked backend.Method) { a.checked = asked != backend.Trust }
+func (a *Account) NoteMethod(asked backend.Method) { a.checked = asked != backend.Trust && !a.supplied }
+
+// NoteLogin takes how a new backend has logged in.
+func (a *Account) NoteLogin(conn *backend.Conn) {
+	a.supply(conn.Supplied)
+	a.NoteMethod(conn.Method)
+}
+
+// NoteCovered takes whether the settings now give the node the role's password.
+func (a *Account) NoteCovered(covered bool) { a.supply(covered && (a.checked || a.supplied)) }
+
+// supply makes the node's password the only one for new backends, so that no client stays or goes by its own.
+func (a *Account) supply(supplied bool) {
+	if a.supplied = supplied; supplied {
+		a.secret, a.heard, a.checked = backend.Secret{}, backend.Secret{}, false
+	}
+	a.standing.Waive(supplied)
+}
 
 // Opening is a backend that has just been opened.
 type Opening struct {
@@ -28,7 +45,10 @@ func (a *Account) Learn(o Opening, now time.Time) (adopted bool) {
 	if !o.Slot.Kind().ServesClients() { // or its vetting has done that
 		a.NoteGap(o.Slot, now)
 	}
-	if a.NoteMethod(conn.AskedOfClients()); a.checked {
+	if conn.Supplied && o.Secret.IsZero() {
+		a.lapsedAt = time.Time{}
+	}
+	if a.NoteLogin(conn); a.checked {
 		if adopted = o.Brought; adopted {
 			a.secret, a.heard = o.Secret, backend.Secret{}
 		}
@@ -36,9 +56,6 @@ func (a *Account) Learn(o Opening, now time.Time) (adopted bool) {
 		a.standing.Require(a.secret)
 	} else {
 		a.standing.Accept(backend.Secret{}, opened)
-	}
-	if conn.Supplied { // or the next backend would try a client's
-		a.secret = backend.Secret{}
 	}
 	a.standing.NoteDefault(conn.Defaults.ReadOnly(), opened)
 	a.EvictFallen(now)
@@ -95,7 +112,11 @@ func (a *Account) spend(match func(*ledger.Slot) bool) {
 }
 
 // Hear takes a secret that has worked in another process of the node.
-func (a *Account) Hear(secret backend.Secret) { a.heard = secret }
+func (a *Account) Hear(secret backend.Secret) {
+	if !a.supplied {
+		a.heard = secret
+	}
+}
 
 // Heard returns the last one, unless a client has brought another since.
 func (a *Account) Heard() backend.Secret { return a.heard }
@@ -110,7 +131,9 @@ func (a *Account) Rotate(secret backend.Secret) {
 func (a *Account) NoteLapse(secret backend.Secret, now time.Time) { a.lapsed, a.lapsedAt = secret, now }
 
 // Lapsed reports whether the login's newest secret is such a one, and when that was found.
-func (a *Account) Lapsed() (at time.Time, lapsed bool) { return a.lapsedAt, a.lapsed == a.secret }
+func (a *Account) Lapsed() (at time.Time, lapsed bool) {
+	return a.lapsedAt, a.lapsed == a.secret && !a.lapsedAt.IsZero()
+}
 
 // WantsSpare reports whether some clients depend on a password that still seems to work.
 func (a *Account) WantsSpare() bool {

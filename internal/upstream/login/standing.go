@@ -21,6 +21,7 @@ type Standing struct {
 	secrets  map[cohort]*claim
 	era      int // how often clients have been put in doubt
 	readOnly claim
+	waived   bool // see Waive
 }
 
 // Client is what a client logged in with.
@@ -113,7 +114,7 @@ func (s *Standing) Forget(before time.Time) {
 func (s *Standing) Accept(secret backend.Secret, opened time.Time) {
 	s.claim(secret).used = opened
 	for key, c := range s.secrets {
-		if key.secret == secret && !c.doubted {
+		if (key.secret == secret || s.waived) && !c.doubted {
 			c.good = latest(c.good, opened)
 		}
 	}
@@ -169,10 +170,16 @@ func (s *Standing) Require(newest backend.Secret) {
 	}
 }
 
+// Waive says whether the clients outlast any change of their secrets.
+func (s *Standing) Waive(waived bool) { s.waived = waived }
+
+// depends reports whether a cohort stays only while its secret is valid.
+func (s *Standing) depends(c cohort) bool { return !s.waived && !c.secret.IsZero() }
+
 // Judge notes which secrets were valid at a time, where the server asks for none.
 func (s *Standing) Judge(valid func(backend.Secret) bool, asked time.Time) {
 	for key, c := range s.secrets {
-		if c.outdated = key.secret != (backend.Secret{}) && !valid(key.secret); !c.outdated && !c.doubted {
+		if c.outdated = s.depends(key) && !valid(key.secret); !c.outdated && !c.doubted {
 			c.good = latest(c.good, asked)
 		}
 	}
@@ -219,7 +226,7 @@ func (s *Standing) AnyFallen(oldest time.Time) bool {
 // AnyUnvouched reports whether any client would have to go, were its secret found outdated.
 func (s *Standing) AnyUnvouched(oldest time.Time) bool {
 	for key, c := range s.secrets {
-		if c.clients > 0 && !key.secret.IsZero() && !c.vouched(oldest) {
+		if c.clients > 0 && s.depends(key) && !c.vouched(oldest) {
 			return true
 		}
 	}
@@ -236,7 +243,7 @@ func (s *Standing) AtRisk() bool {
 		if first.IsZero() {
 			first = key.secret
 		}
-		if c.outdated || !key.secret.IsZero() && key.secret != first {
+		if c.outdated || s.depends(key) && key.secret != first {
 			return true
 		}
 	}

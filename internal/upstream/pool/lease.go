@@ -128,7 +128,7 @@ func (l *Lease) Irreplaceable(ctx context.Context) bool {
 	if err == nil {
 		other.Release()
 	}
-	if refusal, ok := errors.AsType[*backend.Refusal](err); !ok || refusal.Err.Class() != "28" {
+	if refusal, ok := errors.AsType[*backend.Refusal](err); !ok || refusal.Err.Class() != "28" && !refusal.Unsupplied() {
 		return false
 	}
 	p.mu.Lock()

@@ -39,9 +39,6 @@ func (p *Pool) Verify(ctx context.Context, login backend.Login, before logins.St
 	}
 	conn := lease.Conn
 	admission := logins.Admission{Method: conn.Method, Supplied: conn.Supplied, Defaults: lease.slot.Defaults(), Warnings: conn.Warnings, Identified: conn.Identified}
-	if conn.Supplied { // or the account would keep it
-		login.Secret = backend.Secret{}
-	}
 	asksRules := conn.Method == backend.Trust && !conn.TellsIdentity()
 	if own := p.Own(); login.User == own.User && login.Database == own.Database && conn.Param("is_superuser") == "off" && p.unused(login) {
 		conn.Quit() // mostly for the console, and all nodes share this role's connection limit
@@ -148,18 +145,19 @@ func (p *Pool) retryOptions(login backend.Login) error {
 // ProfileUnlessHeld is Profile for a client that can go on without it. It does not wait while clients hold all the
 // backends that a connection limit allows, since their transactions may last. The look-up goes on, for a later call.
 func (p *Pool) ProfileUnlessHeld(ctx context.Context, login backend.Login, settings settings.Set) (*logins.Profile, error) {
-	for {
-		wait := 100 * time.Millisecond
-		if p.allHeld(login) {
-			wait = 0
-		}
-		limited, stop := context.WithTimeout(ctx, wait)
-		profile, err := p.profile(limited, login, settings, time.Time{})
-		timedOut := limited.Err() != nil && errors.Is(err, context.DeadlineExceeded)
-		if stop(); !timedOut || wait == 0 || ctx.Err() != nil {
-			return profile, err
-		}
+	ctx, stop := context.WithTimeout(ctx, p.Patience(Session))
+	defer stop()
+	if p.allHeld(login) {
+		stop()
 	}
+	go func() {
+		for poll := time.Tick(100 * time.Millisecond); ctx.Err() == nil; {
+			if <-poll; ctx.Err() == nil && p.allHeld(login) {
+				stop()
+			}
+		}
+	}()
+	return p.profile(ctx, login, settings, time.Time{})
 }
 
 func (p *Pool) allHeld(login backend.Login) bool {

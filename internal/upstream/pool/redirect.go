@@ -30,7 +30,11 @@ func (p *Pool) ChangeHosts(change primary.Change) {
 	p.mu.Lock()
 	defer p.unlock()
 	drops := change.DropsPrimary()
-	if change.Apply(); drops {
+	change.Apply()
+	for a := range p.accounts.All() {
+		p.tendSupply(a)
+	}
+	if drops {
 		p.gate.Redirect()
 		p.noteFence(errUnlisted)
 		p.extendOutage(errUnlisted)

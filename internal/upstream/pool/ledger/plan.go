@@ -35,8 +35,9 @@ func replace(victim *Slot) move {
 }
 
 // turnAway gives r its login's refusal. If that is older than r, the cause may have gone, so r waits for the next dial.
+// A connected client also outwaits a source of passwords that lags behind the server.
 func (r *Request) turnAway() move {
-	if g := r.queue.group; !r.arrived.After(g.tried) {
+	if g := r.queue.group; !r.arrived.After(g.tried) && (!g.refusal.Unsupplied() || r.queue.class == Lookup) {
 		return move{step: refuse, refusal: g.refusal}
 	}
 	return move{step: stay}
