@@ -29,7 +29,7 @@ type Form struct {
 	Obstacle string
 
 	// Generic says that a plan for all values fails wherever a plan for some would. The server computes what it can while it
-	// plans, so that 1 / $1 fails for a zero even if no row is found. That cannot happen to a value that is only compared.
+	// plans, so that 1 / $1 fails for a zero even if no row is found. That cannot happen to a value whose comparison only picks rows.
 	Generic bool
 
 	// Loose says that it stands for all texts that differ from SQL in their literals and comments. Each read is then parsed by itself.
@@ -48,6 +48,7 @@ type Proof struct {
 	*plain.Verdict
 	Obstacle string   // why it does not let the form ride
 	Tables   []string // the names of those that it reads
+	Custom   bool     // each read needs a plan for its own values, since one for all would lock every partition
 }
 
 // New returns the form that a key names.
@@ -75,13 +76,15 @@ func (f *Form) read(sql []byte) *Form {
 	d := f.Dialect
 	f.SQL, f.Claim = sql, plain.Parse(sql, d, f.Types)
 	f.Summary.Classify(sql, d)
-	for s := newScanner(sql, d); s.next(); {
+	s := newScanner(sql, d)
+	for s.next() {
 		if s.token.Kind == sqltext.Param {
-			f.Generic = f.Generic && (s.isCompared() || s.isCount()) && !f.isConverted(&s)
+			f.Generic = f.Generic && (s.isCompared() && s.isDecisive() || s.isCount()) && !f.isConverted(&s)
 		} else if s.is(s.last, "for") && s.is(s.token, "update", "share", "no", "key") {
 			f.Obstacle = "it locks rows"
 		}
 	}
+	f.Generic = f.Generic && !s.computes
 	switch text := &f.Summary; {
 	case text.Count != 1:
 		f.Obstacle = "it is not one statement"
@@ -120,7 +123,7 @@ func (f *Form) Proof() *Proof { return f.proof.Load() }
 func (f *Form) Judge(v *plain.Verdict) *Proof {
 	p := f.proof.Load()
 	if p == nil || p.Verdict != v {
-		p = &Proof{Verdict: v, Obstacle: obstacleIn(v), Tables: v.Tables()}
+		p = &Proof{Verdict: v, Obstacle: obstacleIn(v), Tables: v.Tables(), Custom: f.Summary.Params && v.HasParents()}
 		f.proof.Store(p)
 	}
 	return p

@@ -51,20 +51,43 @@ func TestLiftTakesOnlyWholeOperands(t *testing.T) {
 	}
 }
 
+func TestLiftLeavesWhatTheServerMatchesBySpelling(t *testing.T) {
+	for sql, want := range map[string]string{ // the lifted values
+		"SELECT a = 1, b FROM t WHERE c = 2 GROUP BY ROLLUP (a = 1, b) HAVING a = 1 ORDER BY a = 1":       "[2]",
+		"SELECT count(*) FILTER (WHERE a = 1), (SELECT b FROM u WHERE c = 2) FROM t WHERE d = 3":          "[3]",
+		"SELECT a FROM t WHERE b = 1 UNION SELECT c = 2, d FROM u WHERE e = 3 GROUP BY CUBE (c = 2, d)":   "[1 3]",
+		"WITH w AS (SELECT a = 1, b FROM t WHERE c = 2) SELECT * FROM (SELECT * FROM w WHERE b = 3) s":    "[2 3]",
+		"SELECT a FROM t WHERE b IN (SELECT c = 1, d FROM u WHERE e = 2 GROUP BY c = 1, d) AND f = 3":     "[2 3]",
+		"SELECT a AS where, b = 1, t.where, c = 2, d IS DISTINCT FROM (SELECT e WHERE f = 3) FROM t":      "[]",
+		"SELECT DISTINCT ON (a = 1, b) extract(day FROM (SELECT c WHERE d = 2)) FROM t ORDER BY a = 1, b": "[]",
+	} {
+		var k Key
+		if k.Lift([]byte(sql), standard); fmt.Sprintf("%s", k.Values) != want {
+			t.Errorf("%s: lifts %s, not %s", sql, k.Values, want)
+		}
+	}
+}
+
 func TestTextDecidesHowAFormRides(t *testing.T) {
 	const generic, custom, never = "generic", "custom", "never"
 	for sql, want := range map[string]string{
-		"SELECT * FROM t WHERE a = $1 AND b IN ($2, $3) LIMIT $4 OFFSET $5": generic,
-		"SELECT * FROM t WHERE a = $1::uuid":                                generic,
-		"SELECT * FROM t WHERE b = $1 AND a = $1::uuid":                     custom,
-		"SELECT 1 / $1 FROM t":                                              custom,
-		"SELECT * FROM t WHERE a ~ $1":                                      custom,
-		"SELECT * FROM t WHERE a = $1 / 0":                                  custom,
-		"SELECT * FROM t FOR NO KEY UPDATE":                                 never,
-		"SELECT * FROM t; SELECT * FROM t":                                  never,
-		"SELECT 1":                                                          never,
-		"WITH d AS (DELETE FROM t RETURNING a) TABLE d":                     never,
-		"SELECT * FROM t WHERE a < date 'today'":                            never,
+		"SELECT * FROM t WHERE a = $1 AND b IN ($2, $3) LIMIT $4 OFFSET $5":                generic,
+		"SELECT * FROM t WHERE a = $1::uuid":                                               generic,
+		"SELECT * FROM t WHERE b = $1 AND a = $1::uuid":                                    custom,
+		"SELECT * FROM t JOIN u ON (u.a = $1) WHERE NOT (lower(b) = $2 OR (c = ANY ($3)))": generic,
+		"SELECT * FROM t WHERE EXISTS (SELECT FROM u WHERE a = $1) IS TRUE":                generic,
+		"SELECT 1 / (0 = $1)::int FROM t":                                                  custom,
+		"SELECT * FROM t WHERE ((a = $1))::int / 0 = b":                                    custom,
+		"SELECT * FROM t WHERE 1 / int4(b AND a = $1) = b":                                 custom,
+		"SELECT * FROM t WHERE 1 / CASE WHEN a = $1 AND b THEN 0 END = b":                  custom,
+		"SELECT 1 / $1 FROM t":                                                             custom,
+		"SELECT * FROM t WHERE a ~ $1":                                                     custom,
+		"SELECT * FROM t WHERE a = $1 / 0":                                                 custom,
+		"SELECT * FROM t FOR NO KEY UPDATE":                                                never,
+		"SELECT * FROM t; SELECT * FROM t":                                                 never,
+		"SELECT 1":                                                                         never,
+		"WITH d AS (DELETE FROM t RETURNING a) TABLE d":                                    never,
+		"SELECT * FROM t WHERE a < date 'today'":                                           never,
 	} {
 		var k Key
 		k.Set([]byte(sql), nil)

@@ -17,10 +17,10 @@ func StartsQuery(sql []byte, d sqltext.Dialect) bool {
 type scanner struct {
 	lexer               sqltext.Lexer
 	token, last, before sqltext.Token
-	conditions          bool // a WHERE has come
 	listed              bool // the token is in the list of an IN or an ANY, and that has had no other bracket
 	between             bool // a BETWEEN awaits its AND
 	bound               bool // the token follows one of those two
+	place
 }
 
 func newScanner(sql []byte, d sqltext.Dialect) scanner {
@@ -33,9 +33,10 @@ func (s *scanner) is(t sqltext.Token, texts ...string) bool {
 
 func (s *scanner) next() bool {
 	s.before, s.last, s.token, s.bound = s.last, s.token, s.lexer.Next(), false
+	s.follow()
 	switch last := s.last; last.Kind {
 	case sqltext.Word:
-		s.listed, s.conditions = false, s.conditions || s.lexer.Is(last, "where")
+		s.listed = false
 		if s.bound = s.between && s.lexer.Is(last, "and"); s.bound {
 			s.between = false
 		} else if s.lexer.Is(last, "between") {
@@ -69,5 +70,9 @@ func (s *scanner) endsOperand() bool {
 		}
 		t = ahead.Next()
 	}
+	return s.endsCondition(t)
+}
+
+func (s *scanner) endsCondition(t sqltext.Token) bool {
 	return t.Kind == sqltext.EOF || s.is(t, ")", ";", ",", "and", "or", "order", "limit", "offset", "group", "having", "fetch", "union")
 }
