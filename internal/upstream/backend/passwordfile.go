@@ -61,7 +61,8 @@ func (p *ownPassword) logIn(login Login, dial func(Login) (*Conn, error)) (*Conn
 // ConfiguredSecret returns the password that the settings and their files now give the proxy's own login, at the first host.
 // One that cannot be read is none.
 func (d *Dialer) ConfiguredSecret(ctx context.Context) Secret {
-	t, text := d.target.Load(), ""
+	var text string
+	t := d.target.Load()
 	if h := t.hosts[0]; t.supplied.Covers(t.own.User) {
 		text, _ = t.supplied.Since(ctx, h.key(t.own.User), time.Now())
 	} else {

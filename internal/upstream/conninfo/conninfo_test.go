@@ -3,6 +3,7 @@ package conninfo
 import (
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/asn1"
 	"net"
 	"os"
 	"path/filepath"
@@ -73,7 +74,9 @@ func TestCommonNameCountsOnlyWithoutANameOfTheHostsKind(t *testing.T) {
 		{x509.Certificate{IPAddresses: address}, "10.0.0.1", "10.0.0.1", false},
 		{x509.Certificate{IPAddresses: address}, "db", "10.0.0.2", true},
 	} {
-		c.leaf.Subject = pkix.Name{CommonName: c.common}
+		subject, err := asn1.Marshal(pkix.Name{CommonName: c.common}.ToRDNSequence())
+		harness.Must(t, err)
+		c.leaf.RawSubject = subject
 		if err := verifyName([]*x509.Certificate{&c.leaf}, c.host); (err == nil) != c.matches {
 			t.Errorf("%s with %v and %v, for %s: %v", c.common, c.leaf.DNSNames, c.leaf.IPAddresses, c.host, err)
 		}
