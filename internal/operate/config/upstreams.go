@@ -20,9 +20,9 @@ var errNoSection = errors.New("write each further upstream as a section [upstrea
 // upstreamName needs no quotes in the console, a URL or a label, and fits in a database's name behind "pgcarpool.".
 var upstreamName = regexp.MustCompile(`^[a-z][a-z0-9_]{0,39}$`)
 
-// uninherited are the settings that name something in one cluster, so that a section does not take them from the top level.
+// uninherited are the settings that name or promise something of one cluster, so that a section does not take them from the top level.
 var uninherited = []string{
-	"upstream", "upstream-password-file", "standby", "databases", "auth-query", "admin-users", "stats-users",
+	"upstream", "upstream-password-file", "upstream-fenced", "standby", "databases", "auth-query", "admin-users", "stats-users",
 	"backend-password-roles", "backend-password-dir", "backend-password-command",
 	"plain-functions", "own-backend", "share-transaction", "share-lsn",
 }

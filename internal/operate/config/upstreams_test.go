@@ -11,11 +11,11 @@ const billing = "[upstreams.billing]\nupstream = 'postgres://u:hunter2@other/pos
 
 func TestSectionInheritsOnlyWhatNamesNothingInACluster(t *testing.T) {
 	cfg := mustLoad(t, upstream+"upstream-password-file = 'secret'\nplain-functions = 'f'\nadmin-users = 'ops'\nbusy-backends = 5\n"+billing+"busy-backends = 7",
-		"--max-backends=30", "--busy-backends=6", "--share-lsn")
+		"--max-backends=30", "--busy-backends=6", "--share-lsn", "--upstream-fenced")
 	u := cfg.Upstreams()[1]
 	got := fmt.Sprintln(u.Name, u.Auth.Databases, u.Pool.MaxBackends, u.Pool.BusyBackends, cfg.Pool.BusyBackends, cfg.MostBackends(),
-		u.Backend.PasswordFile == "", u.Session.PlainFunctions, u.Admin.Users, u.Merge.ShareLSN)
-	if want := "billing [bills old=bills] 30 7 6 60 true [] [] false\n"; got != want {
+		u.Backend.PasswordFile == "", u.Session.PlainFunctions, u.Admin.Users, u.Merge.ShareLSN, u.Backend.Fenced)
+	if want := "billing [bills old=bills] 30 7 6 60 true [] [] false false\n"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 	if shown := fmt.Sprint(cfg.Settings()); strings.Contains(shown, "hunter2") || !strings.Contains(shown, "upstreams.billing.busy-backends 7") {

@@ -32,6 +32,17 @@ func (r *Refusal) Error() string { return r.Err.Error() }
 // Routine returns the name of the server's function that refused.
 func (r *Refusal) Routine() string { return routine(r.Err) }
 
+// The server's functions that admit a role, and admit it to a database.
+const (
+	RoutineOfRole     = "InitializeSessionUserId"
+	RoutineOfDatabase = "CheckMyDatabase"
+)
+
+// ServerFull reports whether it is about max_connections. The limits of a role and of a database share its code, and differ in the reporting function.
+func (r *Refusal) ServerFull() bool {
+	return r.Err.Code == "53300" && r.Routine() != RoutineOfRole && r.Routine() != RoutineOfDatabase
+}
+
 func routine(e *wire.Error) string {
 	var full pgproto3.ErrorResponse
 	if full.Decode(e.Append(nil)[wire.HeaderLen:]) != nil {

@@ -55,11 +55,11 @@ func (p *Pool) SetKin(ask func(context.Context, Plea) bool) {
 // kinMakeRoom takes a dial's error, and reports whether to dial again.
 func (p *Pool) kinMakeRoom(key ledger.Key, err error) bool {
 	refusal, refused := errors.AsType[*backend.Refusal](err)
-	if !refused || refusal.Err.Code != ledger.CodeTooMany || ledger.ServerFull(refusal) {
+	if !refused || refusal.Err.Code != ledger.CodeTooMany || refusal.ServerFull() {
 		return false
 	}
 	plea := Plea{ledger.Scope{Database: key.Database}, 1}
-	if refusal.Routine() == ledger.RoutineOfRole {
+	if refusal.Routine() == backend.RoutineOfRole {
 		plea.Scope = ledger.Scope{Role: key.User}
 	}
 	p.mu.Lock()

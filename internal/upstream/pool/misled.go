@@ -57,7 +57,7 @@ func (p *Pool) glanceAfterWork(now time.Time) {
 
 // evictMisled ends the clients that may have seen a commit which a new primary lacks.
 func (p *Pool) evictMisled() {
-	doubts := p.upstream.TakeDoubts(p.stillSince.Load() != 0)
+	doubts := p.upstream.TakeDoubts(primary.Moment(p.stillSince.Load()))
 	if len(doubts) == 0 {
 		return
 	}

@@ -157,7 +157,7 @@ func (m Memory) ignores(other, candidate Report) bool {
 // weigh returns the evidence that the other hosts leave for a candidate.
 func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, error) {
 	seen, lacks := m.sighting(c.Run), m.isHome(c.Place) && !m.isPrimary(c) && c.Resumed.lacks(m.Confirmed)
-	watched := seen.isWatched() && seen.sharesHistory(c.Timeline, m.Run) && !lacks
+	watched := seen.isWatched() && (c.Descends || seen.sharesHistory(c.Timeline, m.Run)) && !lacks
 	var silent []string
 	var ahead, late error
 	for _, r := range reports {

@@ -33,6 +33,8 @@ type history struct {
 	of        Run
 	senders   senders   // at the latest check
 	flushed   uint64    // likewise
+	fileSize  uint64    // wal_segment_size
+	looked    Moment    // when the latest check that was answered began
 	attached  time.Time // when the senders last changed
 	received  receipts  // see noteStandbys
 	recovered time.Time // when awaitStandby began
@@ -47,12 +49,12 @@ type history struct {
 	snapshot   string  // at the latest
 	doubts     []Doubt // see TakeDoubts
 	lastDoubt  Doubt   // about the present run
-	excused    bool    // a planned switchover lifts that
+	excused    Moment  // a pause that took hold before this lifts that
 }
 
 // progressSQL also says whether no transaction that has written is still open, as one is that waits for a standby.
 const progressSQL = `SELECT lsn OPERATOR(pg_catalog.-) '0/0', xmax, pg_catalog.age(xmin::pg_catalog.xid) OPERATOR(pg_catalog.=) 0, s,
-` + backend.LogEndSQL + ` OPERATOR(pg_catalog.-) '0/0', ` + backend.HorizonSQL + `
+` + backend.LogEndSQL + ` OPERATOR(pg_catalog.-) '0/0', ` + backend.HorizonSQL + `, pg_catalog.pg_size_bytes(pg_catalog.current_setting('wal_segment_size'))
 FROM pg_catalog.pg_current_wal_flush_lsn() lsn, pg_catalog.pg_current_snapshot() s,
 pg_catalog.pg_snapshot_xmin(s) xmin, pg_catalog.pg_snapshot_xmax(s) xmax`
 
@@ -68,13 +70,13 @@ func (u *Upstream) flushed() uint64 {
 	return u.history.flushed
 }
 
-// TakeDoubts returns each once.
-// A planned switchover has lost nothing if the successor's log ends with the primary's, or the servers withhold their positions.
-func (u *Upstream) TakeDoubts(planned bool) (doubts []Doubt) {
+// TakeDoubts returns each once. It takes when a pause took hold, or zero. A switchover has lost nothing if the primary has passed a check
+// since then, and the successor's log ends where that saw the primary's, or the servers withhold their positions.
+func (u *Upstream) TakeDoubts(stillSince Moment) (doubts []Doubt) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	h := &u.history
-	if doubts, h.doubts = h.doubts, nil; planned && h.excused && len(doubts) > 0 {
+	if doubts, h.doubts = h.doubts, nil; stillSince != 0 && stillSince < h.excused && len(doubts) > 0 {
 		h.lastDoubt = Doubt{}
 		return nil
 	}
@@ -109,7 +111,7 @@ func (h *history) noteRecovery(end uint64) {
 		return
 	}
 	h.lastDoubt = h.doubtOf(Progress{}, Sighting{}, answer{vouched: Heritage{LSN: end}})
-	h.lastDoubt.inPlace, h.excused = true, false
+	h.lastDoubt.inPlace, h.excused = true, 0
 	h.doubts, h.snapshot = append(h.doubts, h.lastDoubt), ""
 	h.beginAt(end)
 	h.lineage.lose(h.lastDoubt.since, h.latest().before)
@@ -120,7 +122,9 @@ func (h *history) noteRecovery(end uint64) {
 // resume begins the history of a new run, and reports whether that has lost commits which a check had seen. It needs u.mu.
 func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool) {
 	h, was, rewinds := &u.history, u.history.of.Started, u.history.rewinds
-	h.excused = len(h.doubts) == 0 && (next.Resumed == Resumption{} || p.Position == Position{} || h.isPromoted(*p, seen, next) && h.endsAt(Heritage{next.Resumed.LSN, seen.Settled}))
+	if h.excused = 0; len(h.doubts) == 0 && (next.Resumed == Resumption{} || h.flushed == 0 || h.endsAlike(*p, seen, next)) {
+		h.excused = h.looked
+	}
 	switch h.lastDoubt = (Doubt{}); {
 	case h.of.Started == "", next.Started == h.of.Started && !u.Config().Standby:
 	case u.Config().Standby: // it may be behind what clients have read
@@ -142,7 +146,7 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 		p.Position = Position{}
 	}
 	p.Confirmed, p.Alive = p.Position, time.Now()
-	h.of, h.flushed, h.snapshot, h.senders, h.recovered = next.Run, 0, "", senders{}, time.Time{}
+	h.of, h.looked, h.flushed, h.snapshot, h.senders, h.recovered = next.Run, 0, 0, "", senders{}, time.Time{}
 	if h.crashes.Store(0); next.Started != was {
 		end := next.conn.RecoveredTo()
 		if h.told = end != backend.Untold; !h.told {
@@ -186,11 +190,19 @@ func (h *history) isPromoted(p Progress, seen Sighting, next answer) bool {
 	return isNext && !next.Resumed.Clean && (seen.Standby || !seen.Writes && next.Born.Before(p.Alive))
 }
 
-// endsAt reports whether a log is the primary's as of the last check, but for what a shutdown adds: a checkpoint, which an archive puts in a new file.
-func (h *history) endsAt(next Heritage) bool {
-	const checkpoint, file = 1 << 10, 16 << 20
-	lsn, nextFile := next.LSN, h.flushed-h.flushed%file+file
-	return next.has(h.latest().lsn, h.latest().horizon) && (lsn < h.flushed+checkpoint || nextFile <= lsn && lsn < nextFile+checkpoint)
+// endsAlike reports whether a promoted server's log is the primary's as of the last check, but for what a shutdown adds: a checkpoint, which an archive puts in a new file.
+func (h *history) endsAlike(p Progress, seen Sighting, next answer) bool {
+	if h.flushed == 0 || !h.isPromoted(p, seen, next) {
+		return false
+	}
+	const checkpoint = 1 << 10
+	lsn, nextFile := next.Resumed.LSN, h.flushed-h.flushed%h.fileSize+h.fileSize
+	return Heritage{lsn, seen.Settled}.has(h.latest().lsn, h.latest().horizon) && (lsn < h.flushed+checkpoint || nextFile <= lsn && lsn < nextFile+checkpoint)
+}
+
+// descends reports whether a promoted server is known to continue the primary's history, by the evidence on which clients would stay.
+func (h *history) descends(p Progress, seen Sighting, next answer, paused bool) bool {
+	return h.sharedWith(p, seen, next).LSN != 0 || paused && h.endsAlike(p, seen, next)
 }
 
 func (m Memory) slotOf(r Report) string { return cmp.Or(r.Slot, m.sighting(r.Run).Slot) }
@@ -238,11 +250,16 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 	case err != nil:
 		return err
 	case rows == nil:
+		u.mu.Lock()
+		if c.Generation == u.Generation() {
+			u.history.looked = moment
+		}
+		u.mu.Unlock()
 		u.blindToLoss.Do(func() {
 			u.log.Warn("cannot read the position in the log, so a crash or failover outside a pause disconnects all clients")
 		})
 		return nil
-	case len(rows) != 1 || len(rows[0]) != 6:
+	case len(rows) != 1 || len(rows[0]) != 7:
 		return backend.ErrShape
 	}
 	var q questions
@@ -260,7 +277,7 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 		u.memory.Alive, h.received, h.senders = began, nil, senders
 		h.advance(&u.memory.Position, now, row[2] == "t" && row[3] != h.snapshot)
 		h.pass(milestone{lsn: end, horizon: c.Bookmark("", row[5]).Horizon, before: moment, seal: seal, snapshot: row[3], quiet: row[2] == "t"})
-		h.snapshot = row[3]
+		h.snapshot, h.looked, h.fileSize = row[3], moment, q.number(row[6])
 	}
 	return q.err
 }

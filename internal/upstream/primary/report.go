@@ -69,6 +69,7 @@ type Report struct {
 
 	// The rest is of a Writable one.
 	Resumed   Resumption
+	Descends  bool // it has been promoted, and is known to continue the primary's history
 	Stuck     bool // it can confirm nothing, for want of a synchronous standby
 	Witnessed bool // another node uses this run, and has evidence that covers the same hosts
 }

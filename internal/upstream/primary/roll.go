@@ -108,6 +108,9 @@ func (r *roll) choose(ctx context.Context) Choice {
 	reports := r.reports()
 	r.u.mu.Lock()
 	m, inherited, follows := r.u.memory, r.u.inherited, r.u.appointed != nil
+	for i, a := range r.answers {
+		reports[i].Descends = a.State == Writable && r.u.history.descends(m.Progress, m.sighting(a.Run), a, r.orders.Paused)
+	}
 	r.u.mu.Unlock()
 	open := slices.IndexFunc(r.answers, func(a answer) bool { return a.conn != nil })
 	switch {

@@ -78,10 +78,16 @@ func (u *Upstream) visit(ctx context.Context, address string, by caller) answer 
 	case address != m.Address || by.kind != backend.Own:
 	case backend.IsTimeout(err):
 		u.silent.Store(true)
-	case wire.HasCode(err, "53300") && m.Started != "" && !u.Config().Standby: // a full server is not fenced
+	case m.isOnlyFull(err) && m.Started != "" && !u.Config().Standby:
 		a.Run, a.State = m.Run, Writable
 	}
 	return a
+}
+
+// isOnlyFull reports whether the primary has refused a login for want of room. The limit of a role or database is a fence once the node's sessions have ended too.
+func (m Memory) isOnlyFull(err error) bool {
+	r, refused := errors.AsType[*backend.Refusal](err)
+	return refused && (r.ServerFull() || wire.HasCode(err, "53300") && time.Since(m.Alive) < 2*CheckInterval)
 }
 
 // judge says what a server is, and why that is not what the upstream wants.

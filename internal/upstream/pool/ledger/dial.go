@@ -130,7 +130,7 @@ func (l *Ledger) failed(e Failed) {
 		l.move(s, absent)
 	}
 	switch {
-	case e.Refusal != nil && ServerFull(e.Refusal):
+	case e.Refusal != nil && e.Refusal.ServerFull():
 		l.shrink(e.Refusal, d.victim != nil, l.now)
 	case e.Refusal != nil:
 		latest := d.number == g.dials

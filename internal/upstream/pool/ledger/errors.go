@@ -9,14 +9,8 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/gate"
 )
 
-const (
-	// CodeTooMany is the SQLSTATE of each limit on connections, the server's and the node's.
-	CodeTooMany = "53300"
-
-	// The server's functions that admit a role, and admit it to a database.
-	RoutineOfRole     = "InitializeSessionUserId"
-	RoutineOfDatabase = "CheckMyDatabase"
-)
+// CodeTooMany is the SQLSTATE of each limit on connections, the server's and the node's.
+const CodeTooMany = "53300"
 
 // ErrDiverted tells a request to ask for a lent backend instead.
 var ErrDiverted = errors.New("backends are now lent")
@@ -33,12 +27,6 @@ func Relayed(r *backend.Refusal) *wire.Error {
 		return r.Err.WithSeverity("ERROR")
 	}
 	return r.Err
-}
-
-// ServerFull reports whether a refusal is about max_connections. The limits of
-// a role and of a database share its code, and differ in the reporting function.
-func ServerFull(r *backend.Refusal) bool {
-	return r.Err.Code == CodeTooMany && r.Routine() != RoutineOfRole && r.Routine() != RoutineOfDatabase
 }
 
 // timedOut explains why a request of q has waited in vain.
@@ -65,5 +53,5 @@ func (l *Ledger) timedOut(q *queue) error {
 
 // RefusesOptions reports whether a refusal is of a login's parameters, which the server reads after it has admitted the role.
 func RefusesOptions(r *backend.Refusal) bool {
-	return r.Late && !slices.Contains([]string{"InitPostgres", RoutineOfRole, RoutineOfDatabase}, r.Routine())
+	return r.Late && !slices.Contains([]string{"InitPostgres", backend.RoutineOfRole, backend.RoutineOfDatabase}, r.Routine())
 }

@@ -252,7 +252,7 @@ func (w *world) endDial() {
 	case w.chance(5):
 		failed.Answer = errDial
 	case w.chance(2):
-		refusal.Err = wire.DecodeError([]byte("SFATAL\x00C53300\x00Mlimit\x00R" + RoutineOfRole + "\x00\x00"))
+		refusal.Err = wire.DecodeError([]byte("SFATAL\x00C53300\x00Mlimit\x00R" + backend.RoutineOfRole + "\x00\x00"))
 		fallthrough
 	default:
 		failed.Refusal, failed.Answered = refusal, true
