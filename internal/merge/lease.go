@@ -44,6 +44,7 @@ type lease interface {
 	TakeTicket(of *flush.Tickets, now time.Duration) (claims int, soon bool)
 	ReturnTicket()
 	Lost() bool
+	MayHaveStored() bool
 	// renewPath follows the choice of rows, since one may be of a client that has logged in during the lease.
 	renewPath(ctx context.Context) error
 	readLoad(countWaits bool) (reading, error)

@@ -197,6 +197,8 @@ func (l *modelLease) ParentIsLocked(*flush.Shape, time.Duration) bool {
 
 var errModelLost = errors.New("backend lost")
 
+func (*modelLease) MayHaveStored() bool { return true }
+
 func (l *modelLease) Flush(job *flush.Job) flush.Result {
 	if l.lost {
 		l.mark("WRONG: a lost backend was used")

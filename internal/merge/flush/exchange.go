@@ -19,6 +19,7 @@ const (
 // Giving up would make them uncertain, so it waits for as long as the backend's patience says.
 func (p *program) run() []ending {
 	length := len(p.out)
+	p.backend.commits = true
 	if sent, err := p.exchange(p.backend.patience.Commit); err != nil {
 		p.abort(p.backend.lose(err), sent == length)
 	}

@@ -197,10 +197,17 @@ func (t *Table) dueBeforeRows(now time.Duration, wide bool) bool {
 	return true
 }
 
-// check queues the check of a table that has a stamp on this backend.
+// noStamp equals no stamp, so a check that is given it must compare the version.
+var noStamp = make([]byte, 8)
+
+// check queues the check of a table, which should have a stamp on this backend.
 func (p *program) check(t *Table, onRow func(*program, *step) error) {
 	p.checkDatabase(t)
-	p.query(&t.check, step{role: forCheck, table: t, onRow: onRow}, p.backend.prepared[&t.check].stamp)
+	stamp := noStamp
+	if there := p.backend.prepared[&t.check]; there != nil && there.stamp != nil {
+		stamp = there.stamp
+	}
+	p.query(&t.check, step{role: forCheck, table: t, onRow: onRow}, stamp)
 }
 
 // checkDatabase must precede a table's own check. It costs as much as that, so tables that are checked together share it.
