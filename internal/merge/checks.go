@@ -13,7 +13,7 @@ import (
 // server as much as the commits do. So they gather for half as long as rows do, which is hardly at all while the server has time.
 const maxCheckGap = 3 * time.Millisecond
 
-// check is a check of a table outside any flush. began and err are set before done is closed.
+// check is a check of a table outside any flush, behind the locks of a Parse. began and err are set before done is closed.
 type check struct {
 	table *table
 	began time.Duration
@@ -58,6 +58,11 @@ func (e *Engine) verify(s unique.Handle[scope], t *table) *check {
 	} else if t.nextCheck != nil {
 		return t.nextCheck
 	}
+	if now := e.now(); now < t.lockedTill.load() { // it would hold up the others
+		c := &check{table: t, began: now, done: make(chan struct{})}
+		e.checkAlone(s.Value(), c)
+		return c
+	}
 	waiting, runs := e.checks.waiting[s]
 	t.nextCheck = &check{table: t, done: make(chan struct{})}
 	if e.checks.waiting[s] = append(waiting, t.nextCheck); !runs {
@@ -101,12 +106,14 @@ func (e *Engine) runChecks(s scope, checks []*check) {
 		doubted = append(doubted, c.table.Table)
 	}
 	err := e.withBackend(e.ctx, s, func(b *flush.Backend) (err error) {
-		doubted, err = b.Doubted(doubted, checks[0].began)
+		doubted, err = b.Unconfirmed(doubted, checks[0].began)
 		return err
 	})
 	for _, c := range checks {
 		if c.err = err; err == nil && slices.Contains(doubted, c.table.Table) {
+			e.checks.mu.Lock()
 			e.checkAlone(s, c)
+			e.checks.mu.Unlock()
 		} else {
 			e.checks.end(c)
 		}
@@ -114,15 +121,16 @@ func (e *Engine) runChecks(s scope, checks []*check) {
 }
 
 // checkAlone goes on with a check that must compare its table's version. That may take long, and holds up no other table.
+// The caller holds checks.mu.
 func (e *Engine) checkAlone(s scope, c *check) {
-	e.checks.mu.Lock()
-	defer e.checks.mu.Unlock()
 	t := c.table
 	t.loneCheck = c
 	e.spawn(func() {
 		defer e.checks.end(c)
-		c.err = e.withBackend(e.ctx, s, func(b *flush.Backend) error { return b.Verify(t.Table, c.began) })
-		t.record(c.err, c.began)
+		c.err = e.withBackend(e.ctx, s, func(b *flush.Backend) error { return b.Confirm(t.Table, c.began) })
+		if t.record(c.err, c.began); isLockTimeout(c.err) {
+			t.lockedTill.store(e.now() + blockedLasts)
+		}
 		e.checks.mu.Lock()
 		defer e.checks.mu.Unlock()
 		if t.loneCheck == c {

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -12,13 +13,21 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
-// Describe returns the description of sql if it is an insert that merges, or else nil. Its client will be held to it,
-// so it rests on a check of the table that began after the call. Clients that ask together share one.
-// While the node is paused it may wait for as long as inPause.
-func (c *Client) Describe(sql []byte, declared []uint32, proof Proof, inPause func() time.Duration) *Description {
+// Waits says how a session waits for a description.
+type Waits struct {
+	InPause func() time.Duration // for how long it may, while the node is paused
+	// Backend is called while the table is locked. The Parse then waits as a blocked row does, so that a crowd does not take all backends.
+	Backend AwaitBackend
+}
+
+// Describe returns the description of r if it is an insert that merges, or else nil. Its client will be held to it,
+// so it rests on a check under the table's lock that began after the call. Clients that ask together share one.
+// An error is for the client, and says that one of r's timeouts has ended its wait for that lock.
+func (c *Client) Describe(r *Request, w Waits) (*Description, *wire.Error) {
 	defer c.release()
 	e := c.engine
-	asked := e.now()
+	asked, inPause := e.now(), w.InPause
+	var lockedAt time.Duration
 	c.waiter.begin(asked, e.config.Limits.StudyWait) // it soon leaves the waiting to the server
 	e.studies.describing.Add(1)
 	defer e.studies.describing.Add(-1)
@@ -35,27 +44,55 @@ func (c *Client) Describe(sql []byte, declared []uint32, proof Proof, inPause fu
 		return true
 	}
 	for {
-		t, err := c.findTemplate(&Request{SQL: sql, Params: declared, Bind: &noParams, Proof: proof})
+		t, err := c.findTemplate(&Request{SQL: r.SQL, Params: r.Params, Bind: &noParams, Proof: r.Proof})
 		if sqltext.HasParts(err) {
-			return c.describeRows(sql, declared, inPause)
+			return c.describeRows(r, w)
 		} else if err != nil || e.switches.offByName(t.form.table) {
-			return nil
+			return nil, nil
 		}
 		t, v, stop := c.choose(t)
 		if now := e.now(); stop == stopOverdue && c.waitsInLine(t.studying(), now) {
 			c.waiter.restart(now, e.config.Limits.StudyWait)
 			continue
-		} else if waitsOn(stop) {
-			continue
-		} else if !c.mayDescribe(t, v) {
-			return nil
+		} else if c.mayDescribe(t, v) {
+			if stop = c.confirm(t, v, asked); stop == nil {
+				return v.description, nil
+			} else if stop == stopToReplan {
+				continue
+			}
 		}
-		if stop := c.confirm(t, v, asked); stop == nil {
-			return v.description
-		} else if stop != stopToReplan && !waitsOn(stop) {
-			return nil
+		if stop == stopBlocked && c.row.obstacle == tableLock {
+			lockedAt = cmp.Or(lockedAt, e.now())
+			if retry, refusal := c.awaitLock(r, t, lockedAt, w.Backend); !retry {
+				return nil, refusal
+			}
+			asked = e.now()
+		} else if !waitsOn(stop) {
+			return nil, nil
 		}
 	}
+}
+
+// awaitLock offers a Parse whose table has been locked since some time to its session, and reports whether to try again.
+func (c *Client) awaitLock(r *Request, t *template, since time.Duration, await AwaitBackend) (retry bool, _ *wire.Error) {
+	e := c.engine
+	waited := e.now() - since
+	patience := min(max(2*waited, firstRetry), blockedLasts/2)
+	for _, limit := range []struct {
+		timeout time.Duration
+		stop    *Result
+	}{{r.LockTimeout, stopLockedOut}, {r.StatementTimeout, stopTimedOut}} {
+		if limit.timeout > 0 {
+			if patience = min(patience, limit.timeout-waited); patience <= 0 {
+				return false, limit.stop.Err
+			}
+		}
+	}
+	if await(t.lane(e.spellings.seed, false), patience) {
+		return false, nil
+	}
+	c.waiter.restart(e.now(), e.config.Limits.StudyWait)
+	return c.waiter.interrupted() == nil, nil
 }
 
 // mayDescribe reports whether a verdict, which may be nil, has the description that the client's own Parse would get.
@@ -85,7 +122,7 @@ func (c *Client) AskToDescribe(sql []byte, declared []uint32, proof Proof) bool 
 	if !c.mayDescribe(t, v) {
 		return false
 	}
-	w.asked = askedDescription{v.description, e.verify(t.key.scope, v.shape.table), max(w.began, v.studied)}
+	w.asked = askedDescription{v.description, e.verify(t.key.scope, v.shape.table), w.began}
 	e.checks.follow(w.asked.check, &w.bell)
 	return true
 }
@@ -131,20 +168,22 @@ func (c *Client) CouldMerge(sql []byte, declared []uint32, simple, awaitsStudy b
 
 // confirm waits for a check of v's table that began after asked. It returns nil if v still held then.
 func (c *Client) confirm(t *template, v *verdict, asked time.Duration) (stop *Result) {
-	for asked = max(asked, v.studied); v.shape.table.Verified() < asked; {
+	for {
 		check := c.engine.verify(t.key.scope, v.shape.table)
 		switch stop := c.waiter.wait(check.done, nil); {
 		case stop != nil:
 			return stop
 		case errors.Is(check.err, flush.ErrStale):
 			return stopToReplan
+		case isLockTimeout(check.err):
+			c.row.obstacle = tableLock
+			return stopBlocked
 		case check.err != nil:
 			return stopToPass
 		case check.began >= asked:
 			return nil
 		}
 	}
-	return nil
 }
 
 func columnTypes(fields []wire.Field, table *catalog.Table) []flush.ColumnType {
@@ -160,6 +199,11 @@ func columnTypes(fields []wire.Field, table *catalog.Table) []flush.ColumnType {
 // retyped reports whether the server would find that r's result has changed, although its fields are the same.
 func (r *Request) retyped(now *Description) bool {
 	return r.Described != nil && r.Described.Columns != nil && r.Described != now && !r.JustParsed && !slices.Equal(r.Described.Columns, now.Columns)
+}
+
+// misinformed reports whether r's client has been told other types than its Parse would find now, which only its session can deal with.
+func (r *Request) misinformed(now *Description) bool {
+	return r.Inferred != nil && !slices.Equal(r.Inferred, now.Params) || r.Described != nil && !sameResult(r.Described.Fields, now.Fields)
 }
 
 // sameResult compares what descriptions show of what the server compares before it reuses a prepared statement.

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -24,7 +25,10 @@ func readGround(b *flush.Backend, r recent, ask *catalog.Ask, table *catalog.Tab
 	key := fmt.Sprint(table.Fingerprint, table.Name, events, ask.Key())
 	return recall(r, "", key, func() (_ *ground, size int, err error) {
 		g := &ground{table: *table}
-		if g.names, g.resolved, err = resolveOnce(b, r, ask); err == nil {
+		if g.names, g.resolved, err = resolveOnce(b, r, ask); err == nil && g.resolved != "" && table.OID != 0 {
+			err = readsAlike(b, table)
+		}
+		if err == nil {
 			g.proved, err = g.names.Prove(b, ask, &g.table, events, r.scope.dialect)
 		}
 		if err == nil {
@@ -38,6 +42,16 @@ func readGround(b *flush.Backend, r recent, ask *catalog.Ask, table *catalog.Tab
 		}
 		return g, size, err
 	})
+}
+
+// readsAlike returns catalog.ErrChanging unless a table has the same facts now. They have what only a digest watches,
+// such as a domain's default, and so must be no older than that.
+func readsAlike(b *flush.Backend, facts *catalog.Table) error {
+	now, err := catalog.ReadTable(b.Query, sqltext.Name{Schema: facts.Schema, Name: facts.Name})
+	if errors.Is(err, catalog.ErrNoTable) || err == nil && now.Fingerprint != facts.Fingerprint {
+		return catalog.ErrChanging
+	}
+	return err
 }
 
 // provePlanned is apart from the rest, since a plan need not know of code that only the planner runs.

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
-	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
@@ -69,8 +68,8 @@ func (m precedent) describes(table uint32) *Description {
 	return d
 }
 
-// offerPrecedent follows a study that has had its statements parsed. The first of its kind only leaves a note, since most have no second.
-func (r recent) offerPrecedent(b *flush.Backend, key string, m precedent, facts *catalog.Table) {
+// offerPrecedent follows a study that has had its statements parsed, and is confirmed. The first of its kind only leaves a note, since most have no second.
+func (r recent) offerPrecedent(key string, m precedent, facts *catalog.Table) {
 	types := slices.Clone(m.description.Params)
 	for _, f := range m.description.Fields {
 		types = append(types, f.Type)
@@ -82,8 +81,6 @@ func (r recent) offerPrecedent(b *flush.Backend, key string, m precedent, facts 
 		return
 	} else if first == 0 {
 		m.description = nil
-	} else if version, err := catalog.ReadVersion(b.Query, facts); err != nil || version != facts.Version { // no other table's check would show that
-		return
 	}
 	r.keep(precedentQuestion, key, m, 1)
 }

@@ -3,7 +3,6 @@ package merge
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
@@ -24,6 +23,7 @@ type member struct {
 
 	text     []byte
 	declared []uint32
+	inferred []uint32
 	bound    wire.Bind
 
 	lexed       lexed
@@ -74,6 +74,7 @@ func (ms *members) add(r *Request, statement int, d sqltext.Dialect) error {
 	for i := range rows.Len() {
 		m := ms.next(r, statement)
 		m.text, m.params = rows.Row(i, m.text, m.params)
+		m.Inferred = nil
 		m.takeParams(r)
 	}
 	return nil
@@ -94,7 +95,12 @@ func (ms *members) next(r *Request, statement int) *member {
 func (m *member) takeParams(whole *Request) {
 	bind := whole.bind()
 	m.declared, m.bound = m.declared[:0], wire.Bind{Params: m.bound.Params[:0], ParamFormats: m.bound.ParamFormats[:0], ResultFormats: bind.ResultFormats}
+	m.inferred = m.inferred[:0]
 	for _, n := range m.params {
+		if n < len(whole.Inferred) {
+			m.inferred = append(m.inferred, whole.Inferred[n])
+			m.Inferred = m.inferred
+		}
 		if m.declared = append(m.declared, 0); n < len(whole.Params) {
 			m.declared[len(m.declared)-1] = whole.Params[n]
 		}
@@ -145,18 +151,18 @@ func describeWhole(statement []*member) *Description {
 }
 
 // describeRows is Describe for a statement that may have several.
-func (c *Client) describeRows(sql []byte, declared []uint32, inPause func() time.Duration) *Description {
+func (c *Client) describeRows(r *Request, w Waits) (_ *Description, refusal *wire.Error) {
 	u := unitPool.Get().(*unit)
 	defer u.release()
-	if u.split(&Request{SQL: sql, Params: declared, Bind: &noParams}, c.scopes.plain.Value().dialect) != nil || len(u.list) == 1 {
-		return nil
+	if u.split(&Request{SQL: r.SQL, Params: r.Params, Bind: &noParams, StatementTimeout: r.StatementTimeout, LockTimeout: r.LockTimeout}, c.scopes.plain.Value().dialect) != nil || len(u.list) == 1 {
+		return nil, nil
 	}
 	for i, m := range u.list {
 		if i > 0 && bytes.Equal(m.SQL, u.list[i-1].SQL) && slices.Equal(m.Params, u.list[i-1].Params) {
 			m.description = u.list[i-1].description
-		} else if m.description = c.Describe(m.SQL, m.Params, nil, inPause); m.description == nil {
-			return nil
+		} else if m.description, refusal = c.Describe(&m.Request, w); m.description == nil {
+			return nil, refusal
 		}
 	}
-	return describeWhole(u.list)
+	return describeWhole(u.list), nil
 }

@@ -18,6 +18,7 @@ type table struct {
 	stale        atomic.Bool // there is a newer version; this is final
 	staleAt      instant
 	nearEndTill  instant
+	lockedTill   instant // a check has lately waited for it in vain
 	soloFullTill instant // see soloPatience
 
 	gathering instant // for how long the rows of its last flush did

@@ -35,7 +35,7 @@ var expand = strings.NewReplacer(
 	"{{version of r}}", asClient(VersionOfR), "{{index matters}}", indexMatters, "{{sequence}}", sequenceSQL, "{{casts}}", castsSQL,
 	"{{decodable}}", decodableSQL, "{{unknown columns}}", unknownColumnsSQL, "{{extension of p}}", extensionSQL,
 	"{{relation of name}}", asClient("to_regclass(name)::oid")+"::oid", "{{type of name}}", asClient("to_regtype(name)::oid")+"::oid",
-	"{{planned}}", catalog.PlannedPattern,
+	"{{planned}}", catalog.PlannedPattern, "{{casts its key}}", castsKeySQL,
 	"{{printed}}", "(SELECT oid FROM named WHERE printed)", "{{schemas}}", asClient("current_schemas(true)")+"::name[]",
 ).Replace
 
@@ -43,6 +43,16 @@ var expand = strings.NewReplacer(
 // it lacks the standbys' own. From 19 on, making a slot raises the level, but never in a transaction that has written.
 const decodableSQL = `(coalesce(pg_catalog.current_setting('effective_wal_level', true), pg_catalog.current_setting('wal_level'))
   OPERATOR(pg_catalog.<>) ALL ('{minimal,replica}'))`
+
+// castsKeySQL is true for a row of pg_constraint called k unless each of its columns has the type of the parent's, or both are numbers or
+// strings. Where two types have no operator, the server casts the value, and that from time to timetz reads the zone.
+const castsKeySQL = `EXISTS (
+  SELECT FROM ROWS FROM (pg_catalog.unnest(k.conkey), pg_catalog.unnest(k.confkey)) pair(child, parent)
+  WHERE parent IS NOT NULL AND (
+    SELECT pg_catalog.count(DISTINCT CASE WHEN typcategory IN ('N', 'S') THEN typcategory::text WHEN typtype = 'd' THEN typbasetype::text ELSE oid::text END) > 1
+    FROM pg_catalog.pg_type WHERE oid = ANY (ARRAY[
+      (SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = k.conrelid AND attnum = child),
+      (SELECT atttypid FROM pg_catalog.pg_attribute WHERE attrelid = k.confrelid AND attnum = parent)])))`
 
 // sequenceSQL gives a Sequence for a row of pg_sequence.
 const sequenceSQL = `pg_catalog.json_build_object(
@@ -160,7 +170,7 @@ type ForeignKey struct {
 	ParentSQL        string // for a FROM clause
 	ParentColumns    []string
 	ParentPartitions int  // at all levels
-	Alike            bool // the columns on both sides have the same operators
+	Alike            bool // the columns on both sides have the same operators, and no cast that could read a setting
 	Self             bool // the parent is this table, or in its partition tree
 	Nameable         bool // the role may name the parent, and no policy applies to it there
 	Readable         bool // and it sees all of the parent's rows

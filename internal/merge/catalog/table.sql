@@ -14,7 +14,7 @@ WITH RECURSIVE named AS (
   FROM pg_catalog.pg_class WHERE oid = (SELECT oid FROM named)
 ), own_constraints AS (
   -- Without the copies that a foreign key has for its parent's partitions. Older servers lack the two flags.
-  SELECT oid, conname, contype, conrelid, confrelid, conkey, confkey, conbin, conppeqop = conffeqop AS alike, pg_catalog.to_jsonb(k) @> '{"conperiod": true}' AS period
+  SELECT oid, conname, contype, conrelid, confrelid, conkey, confkey, conbin, conppeqop = conffeqop AND NOT {{casts its key}} AS alike, pg_catalog.to_jsonb(k) @> '{"conperiod": true}' AS period
   FROM pg_catalog.pg_constraint k
   WHERE conrelid = (SELECT oid FROM target) AND contype IN ('c', 'f')
     AND CASE WHEN conrelid = (SELECT conrelid FROM pg_catalog.pg_constraint WHERE oid = k.conparentid) THEN false
@@ -54,7 +54,7 @@ WITH RECURSIVE named AS (
       WHERE a.attidentity <> '' AND owner.attrelid IN (a.attrelid, (SELECT root FROM target)) AND owner.attname = a.attname) AS draws
   FROM pg_catalog.pg_attribute a WHERE attrelid = (SELECT oid FROM target) AND attnum > 0 AND NOT attisdropped
 ), constraints AS (
-  SELECT conname, contype, conrelid, confrelid, conindid, conexclop || conpfeqop AS operators, conparentid, coninhcount, condeferrable, condeferred, conbin,
+  SELECT conname, contype, conrelid, confrelid, conindid, conexclop || conpfeqop AS operators, conparentid, coninhcount, condeferrable, condeferred, conbin, conkey, confkey,
          oid, conrelid = (SELECT oid FROM target) AS own
   FROM pg_catalog.pg_constraint WHERE conrelid = ANY ((SELECT oids FROM members)::oid[]) AND contype <> 'n'
 ), parent_levels(oids) AS (
@@ -143,9 +143,9 @@ WITH RECURSIVE named AS (
   WHERE period AND coalesce(pg_catalog.pg_partition_root(confrelid)::oid, confrelid) = (SELECT root FROM target)
   UNION ALL
   -- The keys that foreignKeys leaves out must not compare a local time with an absolute one.
-  SELECT 'foreign key ' || pg_catalog.min(conname::text) || ' compares times of different types' FROM constraints
-  WHERE contype = 'f' AND (NOT own AND conparentid = 0 OR oid = ANY (ARRAY(SELECT oid FROM own_constraints WHERE period))) AND EXISTS (
-    SELECT FROM pg_catalog.pg_operator o WHERE o.oid = ANY (operators) AND (SELECT provolatile <> 'i' FROM pg_catalog.pg_proc WHERE oid = oprcode))
+  SELECT 'foreign key ' || pg_catalog.min(conname::text) || ' compares times of different types' FROM constraints k
+  WHERE contype = 'f' AND (NOT own AND conparentid = 0 OR oid = ANY (ARRAY(SELECT oid FROM own_constraints WHERE period))) AND ({{casts its key}} OR EXISTS (
+    SELECT FROM pg_catalog.pg_operator o WHERE o.oid = ANY (operators) AND (SELECT provolatile <> 'i' FROM pg_catalog.pg_proc WHERE oid = oprcode)))
   UNION ALL
   -- No expression shows what an operator class or a constraint's operators call.
   SELECT 'a key compares values with function ' || pg_catalog.min(proname::text) FROM pg_catalog.pg_proc

@@ -123,15 +123,20 @@ type Description struct {
 type ColumnType struct{ Type, Collation uint32 }
 
 // Describe has the server parse sql, and runs nothing. A notice counts as an
-// error, since each client that sent sql would have to get it.
-func (b *Backend) Describe(sql string, declared []uint32) (*Description, error) {
+// error, since each client that sent sql would have to get it. A condition, if there is one, must hold behind the Parse's locks.
+func (b *Backend) Describe(sql string, declared []uint32, condition string) (*Description, error) {
 	var (
 		d       Description
 		refusal error
 	)
+	out := wire.AppendDescribe(wire.AppendParse(nil, "", sql, declared), wire.KindStatement, "")
+	if condition != "" {
+		out = wire.AppendParse(out, "", "SELECT WHERE "+failUnless(condition, "the table changed during its study"), nil)
+		out = wire.AppendExecute(new(wire.Bind).Append(out), "", 0)
+	}
 	err := b.limit(b.patience.Other)
 	if err == nil {
-		err = b.conn.Write(wire.AppendSync(wire.AppendDescribe(wire.AppendParse(nil, "", sql, declared), wire.KindStatement, "")))
+		err = b.conn.Write(wire.AppendSync(out))
 	}
 	for err == nil {
 		typ, body, readErr := b.conn.Next()

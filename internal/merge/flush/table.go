@@ -48,6 +48,7 @@ type Table struct {
 	lookable                    *lookable
 	checkedReport               string // report with that part
 	condition                   string // see Identity
+	locksSQL                    string // its Parse, which is all that it gets, takes the locks of a client's
 	runsCode, lasting, notifies bool
 
 	studied       atomic.Uint64 // see NoteStudy
@@ -70,6 +71,25 @@ type Identity struct {
 	RunsCode  bool         // the condition covers functions that its rows run
 	Lasting   bool         // and all that their plans hold
 	Notifies  bool         // they may
+	Reads     string       // see ReadsOf
+}
+
+// ReadsOf lists the other tables that a statement names, and so locks when it is parsed.
+func ReadsOf(names []sqltext.Name) string {
+	var list []string
+	for _, name := range names {
+		list = append(list, "EXISTS (SELECT FROM ONLY "+name.String()+")")
+	}
+	return strings.Join(slices.Sorted(slices.Values(list)), " AND ")
+}
+
+// Holds returns SQL that is true while the name is that of a table, and the condition holds.
+func (id Identity) Holds(facts *catalog.Table) string {
+	holds := cmp.Or(id.Condition, "true")
+	if id.Name.Name == "" {
+		return holds
+	}
+	return fmt.Sprintf("pg_catalog.to_regclass(%s) OPERATOR(pg_catalog.=) %s AND %s", sqltext.QuoteLiteral(id.Name.String()), plan.Regclass(facts.OID), holds)
 }
 
 // codeCheckFailed is the SQLSTATE of the check's deliberate bad cast.
@@ -97,11 +117,10 @@ func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 	for _, oid := range facts.Relations() {
 		relations = append(relations, plan.Regclass(oid))
 	}
-	name, table := sqltext.QuoteLiteral(id.Name.String()), plan.Regclass(facts.OID)
-	holds := t.condition
 	if id.Name.Name != "" {
-		holds = fmt.Sprintf("pg_catalog.to_regclass(%s) OPERATOR(pg_catalog.=) %s AND %s", name, table, holds)
+		t.locksSQL = "DELETE FROM ONLY " + sqltext.Name{Schema: facts.Schema, Name: facts.Name}.String() + " WHERE " + cmp.Or(id.Reads, "false")
 	}
+	table, holds := plan.Regclass(facts.OID), id.Holds(facts)
 	// Older servers keep a schema in the search path after the role has lost it with a group.
 	holds += fmt.Sprintf(" AND pg_catalog.has_schema_privilege(%s, 'USAGE')", sqltext.QuoteLiteral(facts.Schema))
 	// A role can gain or lose BYPASSRLS without DDL.

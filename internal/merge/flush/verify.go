@@ -1,8 +1,11 @@
 package flush
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 // Verify returns ErrStale unless t's facts hold now.
@@ -20,8 +23,43 @@ func (b *Backend) Verify(t *Table, now time.Duration) error {
 	return nil
 }
 
+// Confirm is Verify for a description. It waits, as long as a flush would, for the locks that a client's Parse would take.
+func (b *Backend) Confirm(t *Table, now time.Duration) error {
+	p := &b.program
+	p.begin()
+	p.awaitLocks(t)
+	failure := p.runHarmless()
+	if failure == nil {
+		return b.Verify(t, now)
+	} else if b.lost || wire.HasCode(failure.err, wire.CodeLockTimeout) {
+		return failure.err
+	}
+	return cmp.Or(b.Verify(t, now), failure.err)
+}
+
+// awaitLocks comes first in a transaction, whose later statements then see all that the locks' last holders have done.
+func (p *program) awaitLocks(tables ...*Table) {
+	if slices.ContainsFunc(tables, func(t *Table) bool { return t.facts.OneSnapshot }) {
+		p.call(&readCommitted)
+	}
+	for _, t := range tables {
+		if t.locksSQL != "" {
+			p.parseOnly(t.locksSQL)
+		}
+	}
+}
+
+// Unconfirmed is Doubted for descriptions. It returns the tables that need Confirm.
+func (b *Backend) Unconfirmed(tables []*Table, now time.Duration) ([]*Table, error) {
+	return b.doubted(tables, tables, now)
+}
+
 // Doubted checks tables together, and returns those that need Verify. The facts of the others hold now. It fails only if b is lost.
-func (b *Backend) Doubted(tables []*Table, now time.Duration) (doubted []*Table, err error) {
+func (b *Backend) Doubted(tables []*Table, now time.Duration) ([]*Table, error) {
+	return b.doubted(tables, nil, now)
+}
+
+func (b *Backend) doubted(tables, locked []*Table, now time.Duration) (doubted []*Table, err error) {
 	isStamped := func(t *Table) bool {
 		there := b.use(&t.check) // so that it is not the next to be evicted
 		return there != nil && there.stamp != nil
@@ -32,6 +70,7 @@ func (b *Backend) Doubted(tables []*Table, now time.Duration) (doubted []*Table,
 	}
 	p, stamps := &b.program, make([][]byte, len(others))
 	p.begin()
+	p.awaitLocks(locked...)
 	p.lookAtTables(&b.looks.behind, looked)
 	for i, t := range others {
 		if isStamped(t) {

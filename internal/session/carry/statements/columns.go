@@ -24,8 +24,7 @@ import (
 // has no backend to hold that, so it returns just the columns that it would have then. It reports whether it could.
 func (c *Carrier) runAsDescribed(name []byte, st *prepared.Statement, now []wire.Field) bool {
 	then := st.Desc.Fields
-	nothingRan := c.client.IsNew(st) && c.Line.Txn.Idle() && !c.Line.Bound // or the change may be the client's own
-	if !nothingRan || !c.client.Env.ASCIISafe || c.Rewrites(st) || len(now) < len(then) || !prepared.SameResult(then, now[:len(then)]) {
+	if !c.followsParse(st) || !c.client.Env.ASCIISafe || c.Rewrites(st) || len(now) < len(then) || !prepared.SameResult(then, now[:len(then)]) {
 		return false
 	}
 	var columns []string

@@ -149,6 +149,9 @@ func (c *Carrier) mayKeep(b *wire.Bind, st *prepared.Statement) bool {
 // giveForBind is Give, but returns the name to bind.
 func (c *Carrier) giveForBind(b *wire.Bind, name []byte, st *prepared.Statement) ([]byte, error) {
 	l := c.Line
+	if given, err := c.giveRetyped(b, name, st); given || err != nil {
+		return name, err
+	}
 	if !c.mayKeep(b, st) {
 		return name, c.Give(name, st)
 	}

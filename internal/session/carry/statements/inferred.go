@@ -1,0 +1,64 @@
+package statements
+
+import (
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
+)
+
+// Until its Sync a Parse holds its tables, so directly the types that it has inferred are still the columns' at its first Bind.
+// Through a node a migration may come between. A value must then not pass through the old type, which may drop its zone or its digits.
+
+// HasUnheldTypes reports whether st's Parse is of the present transaction, and has inferred a type that no Bind has used yet.
+func (c *Client) HasUnheldTypes(st *prepared.Statement) bool {
+	return c.IsNew(st) && st.Desc != nil && st.Source == nil && !slices.Equal(st.Desc.Params, st.Declared)
+}
+
+// followsParse reports whether nothing has run since st's Parse, in its transaction. Otherwise a change may be the client's own.
+func (c *Carrier) followsParse(st *prepared.Statement) bool {
+	return c.client.IsNew(st) && c.Line.Txn.Idle() && !c.Line.Bound
+}
+
+// giveRetyped is Give for such a statement whose Parse would now infer other types. It reports whether st is one.
+func (c *Carrier) giveRetyped(b *wire.Bind, name []byte, st *prepared.Statement) (bool, error) {
+	l := c.Line
+	if st == nil || !c.client.HasUnheldTypes(st) || !c.followsParse(st) || c.copyOf(name, st) != prepared.Absent || !c.summary(st).Plannable {
+		return false, nil
+	}
+	told := st.Desc
+	l.Drop(relay.OwnName)
+	l.Parse(relay.OwnName, st.SQL, st.Declared, relay.Hidden())
+	l.Describe(wire.KindStatement, relay.OwnName, relay.Op{Hidden: true, Learns: true})
+	l.Drop(relay.OwnName)
+	c.Request.locks = true
+	if err := l.CatchUp(); err != nil || slices.Equal(l.Answer.Params, told.Params) || len(b.Params) != len(told.Params) || !b.ParamFormats.Fits(len(b.Params)) {
+		return false, err
+	}
+	types := slices.Clone(l.Answer.Params)
+	for i, old := range told.Params {
+		if types[i] == old || b.Params[i] == nil || b.ParamFormats.At(i) != wire.Binary {
+			continue
+		} else if !convertsWhole(old, types[i]) {
+			e := wire.Errorf("0A000", "a migration has changed the type of parameter $%d since the statement was described", i+1)
+			e.Hint = "The statement has not run. Prepare it again."
+			return true, c.refuse(e)
+		}
+		types[i] = old
+	}
+	st.Desc = &merge.Description{Params: types, Fields: told.Fields}
+	err := c.Give(name, st)
+	st.Desc = told
+	c.setCopy(name, st, min(c.copyOf(name, st), prepared.StandIn)) // later uses have the types that the client was told
+	return true, err
+}
+
+// convertsWhole reports whether a value of one type means the same in another, or else is refused there.
+func convertsWhole(from, to uint32) bool {
+	within := func(types ...uint32) bool { return slices.Contains(types, from) && slices.Contains(types, to) }
+	return within(pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID) || within(pgtype.TextOID, pgtype.VarcharOID)
+}
