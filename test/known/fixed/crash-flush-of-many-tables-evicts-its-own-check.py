@@ -19,10 +19,13 @@ def case(site):
         "CREATE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO public.audit VALUES (NEW.tenant); RETURN NEW; END$$",
     )
     for first in range(0, TENANTS, 50):
-        server.sql(";".join(
-            f"CREATE SCHEMA tenant_{n}; CREATE TABLE tenant_{n}.events (tenant int);"
-            f"CREATE TRIGGER log BEFORE INSERT ON tenant_{n}.events FOR EACH ROW EXECUTE FUNCTION log()" for n in range(first, first + 50)
-        ))
+        server.sql(
+            ";".join(
+                f"CREATE SCHEMA tenant_{n}; CREATE TABLE tenant_{n}.events (tenant int);"
+                f"CREATE TRIGGER log BEFORE INSERT ON tenant_{n}.events FOR EACH ROW EXECUTE FUNCTION log()"
+                for n in range(first, first + 50)
+            )
+        )
     link = site.relay(server)
     node = site.proxy(link)
     crowd = [node.wire() for _ in range(TENANTS)]

@@ -45,8 +45,11 @@ def case(site):
     stored = dict(server.sql("SELECT id, currency FROM acme.orders WHERE cents < 1000"))
     mistold = sum(stored[id] != currency for id, currency in told.items())
     stale = int(server.value("SELECT count(*) FROM acme.orders WHERE cents IS NOT NULL AND currency = 'HRK'"))
-    expect(not stale and not mistold, f"after the default became EUR, {stale} of {3 * CLIENTS // 2} rows that said DEFAULT were stored with HRK, "
-           f"and {mistold} of {len(told)} clients were told HRK for a row that has EUR")
+    expect(
+        not stale and not mistold,
+        f"after the default became EUR, {stale} of {3 * CLIENTS // 2} rows that said DEFAULT were stored with HRK, "
+        f"and {mistold} of {len(told)} clients were told HRK for a row that has EUR",
+    )
     assert node.count('pgcarpool_inserts_total{outcome="merged"') >= 6 * CLIENTS, "the rows did not merge"
 
 

@@ -25,7 +25,7 @@ def case(site):
 
     for _ in range(10):
         assert (reply := node.wire().execute(ADD, "01234")).ok, reply
-    stored = [zip for zip, in server.sql("SELECT zip FROM address")]
+    stored = [zip for (zip,) in server.sql("SELECT zip FROM address")]
     expect(stored == ["01234"] * 10, f"ten new clients sent 01234 for a text column, and it has {stored}")
     assert node.count('pgcarpool_inserts_total{outcome="merged"') >= 10, "the rows did not merge"
 
