@@ -27,7 +27,7 @@ The server no longer sees the client's role, so neither `REVOKE` nor `pg_termina
 | **Read a hash of `pg_auth_members` ahead of each lease, and test the roles when it changes and twice a second** | Chosen. Leases that ask together share one query |
 
 A client that is found out is ended, and the login gets no backend until it has left, as after a purge. That leaves a transaction which is already open, and a pinned client, to the poll.
-It also leaves a row that joins a batch whose lease has been vetted and still waits: the check of the promises saw one stored that was sent 26 ms after its `REVOKE`. So the manual promises a second for all. A direct client that has run `SET ROLE` keeps that role for good.
+It also leaves a row that joins a batch whose lease has been vetted and still waits: the check of the promises saw one stored that was sent 26 ms after its `REVOKE`. Both have since been closed by [a look ahead of each request](bugs/leak-mapped-client-writes-after-its-membership-is-revoked.md). A direct client that has run `SET ROLE` keeps that role for good.
 
 The same check found a client that ran as its own role, since the primary was lost during its login, and any error had counted as a no. Now only the server's refusal does, and any other error refuses the login.
 

@@ -98,6 +98,12 @@ func (e *Engine) leaseFor(ctx context.Context, s scope, r pool.Request) (pooledL
 		pooled.Release()
 		return pooledLease{}, pool.NeedsNewBackend()
 	}
+	for _, name := range pooled.Conn.Defaults.Gained(s.login.Defaults) {
+		if _, made := s.settings.Get(name); s.customs && !made { // so the rows run alone, and their sessions decide
+			pooled.Release()
+			return pooledLease{}, pool.NewDefault(name).WithSeverity("FATAL")
+		}
+	}
 	if pooled.Conn.Settings() != s.settings {
 		limited, cancel := context.WithTimeout(e.ctx, e.patience.Other)
 		defer cancel()

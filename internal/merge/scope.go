@@ -97,6 +97,9 @@ func newScopes(login backend.Login, values settings.Set, dialect sqltext.Dialect
 	// No merged statement resets a setting, so clients with different startup parameters can share a flush's backend.
 	var given settings.Set
 	login.Startup, given = login.Startup.Split(settings.Movable)
+	if _, moved := given.Get(settings.Role); moved && login.StartRole != "" {
+		given, login.StartRole = given.With(settings.Role, login.StartRole), ""
+	}
 	values = given.Overlay(values)
 
 	var s scopes

@@ -78,7 +78,8 @@ type Client struct {
 	Asyncpg    bool // likewise
 	Balanced   bool // a balancer may stand between it and the node
 
-	Told pool.Told
+	Told  pool.Told
+	Watch *rolemap.Watch // nil unless role-map applies to it
 
 	okAt    int // in Unsent
 	leave   func()

@@ -13,32 +13,32 @@ import (
 // join makes an authenticated client one of a login's, or of the login that role-map puts in its place.
 func (a *attempt) join(ctx context.Context, client *Client, login backend.Login, asked backend.Method) error {
 	db := a.realm.db
-	shared, unwatch, err := a.mapped(ctx, client, login)
+	shared, watch, err := a.mapped(ctx, client, login)
 	if err != nil {
 		return err
-	} else if unwatch == nil {
+	} else if watch == nil {
 		if err = db.Prove(ctx, login, asked); err == nil {
 			client.leave = db.Join(login, &client.Told, client.Evict)
 		}
 		return err
 	}
-	client.Login, shared.Startup = shared, login.Startup
+	client.Login, client.Watch, shared.Startup = shared, watch, login.Startup
 	leave := db.Join(shared, &client.Told, client.Evict)
 	client.leave = func() {
 		leave()
-		unwatch()
+		watch.Leave()
 	}
 	return nil
 }
 
-// mapped returns the login whose backends a client gets, and what ends the watch over it. That is nil if it gets its own role's,
+// mapped returns the login whose backends a client gets, and the watch over it. That is nil if it gets its own role's,
 // as it does wherever the other role would give it more, or other settings.
-func (a *attempt) mapped(ctx context.Context, client *Client, own backend.Login) (shared backend.Login, unwatch func(), err error) {
+func (a *attempt) mapped(ctx context.Context, client *Client, own backend.Login) (shared backend.Login, _ *rolemap.Watch, err error) {
 	r := a.realm
 	if shared = (backend.Login{Database: own.Database, User: rolemap.Find(r.rules, own.User)}); shared.User == "" {
 		return shared, nil, nil
 	}
-	unmapped := func(why string) (backend.Login, func(), error) {
+	unmapped := func(why string) (backend.Login, *rolemap.Watch, error) {
 		if _, told := r.unmapped.LoadOrStore([2]string{shared.User, why}, true); !told {
 			r.live.log.Warn("role-map does not apply to some clients, since "+why, "database", own.Database, "user", own.User, "backend_role", shared.User)
 		}
@@ -64,16 +64,16 @@ func (a *attempt) mapped(ctx context.Context, client *Client, own backend.Login)
 	case !own.Defaults.SetsAlike(shared.Defaults, shared.User):
 		return unmapped("the two roles have different defaults")
 	}
-	unwatch, admitted, err := r.warden.Admit(ctx, own.Defaults, shared, &client.Told)
+	watch, err := r.warden.Admit(ctx, own.Defaults, shared, &client.Told)
 	switch {
 	case err != nil && !isVerdict(err):
 		return shared, nil, r.undecided(err)
 	case err != nil:
 		return unmapped("the proxy cannot read memberships: " + err.Error())
-	case !admitted:
+	case watch == nil:
 		return unmapped("their role may not SET ROLE to the backend role")
 	}
-	return shared, unwatch, nil
+	return shared, watch, nil
 }
 
 // isVerdict reports whether the server has refused a login or a right, and would do so again. After any other error it is unknown which role is the client's.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -30,14 +31,16 @@ type Pool interface {
 type Warden struct {
 	pool   Pool
 	log    *slog.Logger
-	rounds recent.Cache[struct{}, struct{}]
+	looks  recent.Cache[struct{}, struct{}]
+	rounds recent.Cache[struct{}, struct{}] // of looks, until one succeeds
 
-	// Only a round uses these.
+	// Only a look uses these.
 	memberships string
-	reviewed    time.Time
+	withheld    bool
+	reviewed    time.Time // when a look last trusted nothing of an earlier one
 
 	mu      sync.Mutex
-	clients map[pass]map[*pool.Told]bool
+	clients map[pass]map[*Watch]bool
 	shared  map[backend.Login]int // backend roles in their databases, by their clients
 	polls   bool
 }
@@ -63,24 +66,50 @@ WHERE (EXISTS (SELECT FROM pg_catalog.pg_roles WHERE oid = role AND rolcanlogin)
 
 // NewWarden has no client yet.
 func NewWarden(p Pool, log *slog.Logger) *Warden {
-	w := &Warden{pool: p, log: log, clients: map[pass]map[*pool.Told]bool{}, shared: map[backend.Login]int{}}
+	w := &Warden{pool: p, log: log, clients: map[pass]map[*Watch]bool{}, shared: map[backend.Login]int{}}
 	w.rounds.MaxAge, w.rounds.Capacity, w.rounds.Load = time.Hour, 1, w.round
+	w.looks.MaxAge, w.looks.Capacity, w.looks.Load = time.Hour, 1, w.look
 	return w
 }
 
-// Admit watches a client from now until leave is called, if its role may use the backend role's login.
-func (w *Warden) Admit(ctx context.Context, own *backend.Defaults, shared backend.Login, client *pool.Told) (leave func(), admitted bool, err error) {
-	p := pass{own.Role(), shared}
-	w.note(p, client, true) // first, so that no later revocation is missed
-	leave = func() { w.note(p, client, false) }
-	barred, err := w.barred(ctx, []pass{p})
-	if admitted = err == nil && len(barred) == 0; !admitted {
-		leave()
-	}
-	return leave, admitted, err
+// Watch is that over one client.
+type Watch struct {
+	warden   *Warden
+	pass     pass
+	told     *pool.Told
+	expelled atomic.Bool
 }
 
-func (w *Warden) note(p pass, client *pool.Told, comes bool) {
+// Admit watches a client from now until it leaves. It returns nil if its role may not use the backend role's login.
+func (w *Warden) Admit(ctx context.Context, own *backend.Defaults, shared backend.Login, told *pool.Told) (*Watch, error) {
+	client := &Watch{warden: w, pass: pass{own.Role(), shared}, told: told}
+	w.note(client, true) // first, so that no later revocation is missed
+	if barred, err := w.barred(ctx, []pass{client.pass}); err != nil || len(barred) > 0 {
+		client.Leave()
+		return nil, err
+	}
+	return client, nil
+}
+
+// Leave ends the watch.
+func (c *Watch) Leave() { c.warden.note(c, false) }
+
+// Revoked reports whether the client has lost its membership by now. It comes ahead of each request, since an open
+// transaction needs no lease, and a row may join a flush whose lease has been vetted. Only if patient does it outwait an outage.
+func (c *Watch) Revoked(ctx context.Context, patient bool) (bool, error) {
+	asks := &c.warden.looks
+	if patient {
+		asks = &c.warden.rounds
+	}
+	_, err := asks.GetSince(ctx, struct{}{}, time.Now())
+	return c.expelled.Load(), err
+}
+
+// ErrUnchecked is for a request whose client's membership could not be read.
+var ErrUnchecked = wire.Errorf("57P03", "the proxy could not check that this session's role still may use its backends; its log gives the cause")
+
+func (w *Warden) note(client *Watch, comes bool) {
+	p := client.pass
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	key := backend.Login{Database: p.backend.Database, User: p.backend.User}
@@ -94,7 +123,7 @@ func (w *Warden) note(p pass, client *pool.Told, comes bool) {
 		return
 	}
 	if w.clients[p] == nil {
-		w.clients[p] = map[*pool.Told]bool{}
+		w.clients[p] = map[*Watch]bool{}
 	}
 	w.clients[p][client] = true
 	if w.shared[key]++; !w.polls {
@@ -103,7 +132,7 @@ func (w *Warden) note(p pass, client *pool.Told, comes bool) {
 	}
 }
 
-// poll covers the clients that keep a backend, and the changes that cost no membership.
+// poll covers the clients that send nothing, and the changes that cost no membership.
 func (w *Warden) poll() {
 	_, _ = w.rounds.GetSince(context.Background(), struct{}{}, time.Now()) // while that fails, no client gets a backend
 	w.mu.Lock()
@@ -124,7 +153,7 @@ func (w *Warden) Vet(ctx context.Context, login backend.Login) error {
 	defer cancel()
 	_, err := w.rounds.GetSince(limited, struct{}{}, time.Now())
 	if err != nil && ctx.Err() == nil {
-		return wire.Errorf("57P03", "the proxy could not check that this session's role still may use its backends; its log gives the cause")
+		return ErrUnchecked
 	}
 	return err
 }
@@ -133,7 +162,7 @@ func (w *Warden) Vet(ctx context.Context, login backend.Login) error {
 func (w *Warden) round(struct{}) (_ struct{}, err error) {
 	began := time.Now()
 	for down := began; ; time.Sleep(primary.RecoveryInterval) {
-		if err = w.look(); err == nil {
+		if _, err = w.looks.GetSince(context.Background(), struct{}{}, time.Now()); err == nil {
 			return struct{}{}, nil
 		} else if w.pool.Down() {
 			down = time.Now()
@@ -145,25 +174,48 @@ func (w *Warden) round(struct{}) (_ struct{}, err error) {
 	}
 }
 
-func (w *Warden) look() error {
-	began := time.Now()
-	rows, err := w.pool.QueryOften(context.Background(), membershipsSQL)
-	if err == nil && (rows[0][0] != w.memberships || began.Sub(w.reviewed) >= pollEvery) {
-		if err = w.review(); err == nil {
-			w.memberships, w.reviewed = rows[0][0], began
+const codeDenied = "42501"
+
+// look tests each role if memberships have changed, or are withheld.
+func (w *Warden) look(struct{}) (_ struct{}, err error) {
+	began, memberships := time.Now(), ""
+	if !w.withheld || began.Sub(w.reviewed) >= pollEvery {
+		var rows [][]string
+		if rows, err = w.pool.QueryOften(context.Background(), membershipsSQL); err == nil {
+			memberships = rows[0][0]
+		}
+		if w.withheld = wire.HasCode(err, codeDenied); err != nil && !w.withheld {
+			return struct{}{}, err
+		}
+		if began.Sub(w.reviewed) >= pollEvery {
+			w.memberships, w.reviewed = "", began
 		}
 	}
-	return err
+	if memberships != "" && memberships == w.memberships {
+		return struct{}{}, nil
+	}
+	if err = w.review(); err == nil {
+		w.memberships = memberships
+	}
+	return struct{}{}, err
 }
 
+// review ends all clients if the roles are withheld. They get their own roles' backends when they connect again.
 func (w *Warden) review() error {
 	w.mu.Lock()
 	passes := slices.Collect(maps.Keys(w.clients))
 	w.mu.Unlock()
 	barred, err := w.barred(context.Background(), passes)
+	if wire.HasCode(err, codeDenied) {
+		barred, err = passes, nil
+	}
 	for _, p := range barred {
+		var clients []*pool.Told
 		w.mu.Lock()
-		clients := slices.Collect(maps.Keys(w.clients[p]))
+		for client := range w.clients[p] {
+			client.expelled.Store(true)
+			clients = append(clients, client.told)
+		}
 		w.mu.Unlock()
 		w.pool.Expel(p.backend, clients)
 	}

@@ -184,8 +184,8 @@ func (s Startup) SlowsConnectionCheck() bool {
 	return s.HasSwitches() && strings.Contains(strings.ReplaceAll(options, `\`, ""), ConnectionCheck)
 }
 
-// WithDateStyle returns s with value in place of any DateStyle that it gives.
-func (s Startup) WithDateStyle(value string) Startup {
-	rest, _ := s.Split(func(name, _ string) bool { return name == DateStyle })
-	return rest.With(Set{}.With(DateStyle, value))
+// Replacing returns s with a value in place of any that it gives a setting.
+func (s Startup) Replacing(setting, value string) Startup {
+	rest, _ := s.Split(func(name, _ string) bool { return name == setting })
+	return rest.With(Set{}.With(setting, value))
 }

@@ -30,7 +30,6 @@ type Customs struct {
 const (
 	cheapSearch = 20 * time.Millisecond
 	searchShare = 20
-	maxCustoms  = 1024
 )
 
 // Names returns those that the definitions have had since a moment, and any earlier ones. After an error there may be more.
@@ -48,6 +47,7 @@ func (c *Customs) Names(ask catalog.Ask, since plain.Moment) ([]string, error) {
 	if len(rows) == 1 { // the version alone, which is what the next search will cost
 		c.next = time.Now().Add(searchShare * (time.Since(began) - cheapSearch))
 	}
+	c.names = slices.Clone(c.names) // callers keep the old list
 	for _, row := range rows {
 		switch what, text := row[0], row[1]; what {
 		case "version":
@@ -58,14 +58,16 @@ func (c *Customs) Names(ask catalog.Ask, since plain.Moment) ([]string, error) {
 			c.add(text)
 		}
 	}
+	slices.Sort(c.names)
+	c.names = slices.Compact(c.names)
 	return c.names, err
 }
 
 func (c *Customs) add(name string) {
 	notOfName := func(r rune) bool { return r != '.' && r != '_' && (r < 'a' || r > 'z') && (r < '0' || r > '9') }
 	name = settings.FoldName(name)
-	if settings.IsCustom(name) && !strings.ContainsFunc(name, notOfName) && len(c.names) < maxCustoms && !slices.Contains(c.names, name) {
-		c.names = append(slices.Clip(c.names), name)
+	if settings.IsCustom(name) && !strings.ContainsFunc(name, notOfName) {
+		c.names = append(c.names, name)
 	}
 }
 

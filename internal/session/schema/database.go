@@ -14,7 +14,8 @@ import (
 // Database is what the sessions in one database have learnt of it. It is safe for concurrent use.
 type Database struct {
 	plain.Prover
-	Customs carry.Customs
+	Customs   carry.Customs
+	RoleNames sync.Map // by their OIDs, of the roles whose names have had to be read anew
 
 	turns      turns
 	usualNames atomic.Pointer[settings.Set]

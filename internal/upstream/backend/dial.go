@@ -103,7 +103,10 @@ func (d *Dialer) dialRoute(ctx context.Context, t *target, h host, login Login, 
 			if err := c.readReplayed(); err != nil {
 				return err
 			}
-			return d.equip(c, kind)
+			if err := d.equip(c, kind); err != nil {
+				return err
+			}
+			return c.readStartRole(settings.WholeStartup(startup).Settings())
 		})
 		if err == nil {
 			return c, nil

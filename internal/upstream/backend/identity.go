@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/defaults"
 )
@@ -36,4 +37,32 @@ func (c *Conn) Database() string { return c.Defaults.Database() }
 func (c *Conn) HasRole(ctx context.Context, d *Defaults) bool {
 	rows, err := c.Script(ctx, Alike+"SELECT "+d.Role()+"::oid::regrole::text <> '"+d.Role()+"'") // an absent one prints as its OID
 	return err == nil && len(rows) == 1 && rows[0][0] == "t"
+}
+
+// RoleAtLogin returns the name of the role in which a login's defaults and parameters have it start, or "".
+func RoleAtLogin(d *Defaults, given settings.Set) string {
+	if d != nil {
+		given = d.Set().Overlay(given)
+	}
+	if name, _ := given.Get(settings.Role); name != "none" {
+		return name
+	}
+	return ""
+}
+
+func (c *Conn) readStartRole(given settings.Set) error {
+	name := RoleAtLogin(c.Defaults, given)
+	if name == "" {
+		return nil
+	}
+	rows, err := c.script(neutral + "SELECT pg_catalog.to_regrole(pg_catalog.quote_ident(CURRENT_USER))::pg_catalog.oid")
+	if err == nil {
+		c.startRole = settings.RoleValue(rows[0][0], name)
+	}
+	return err
+}
+
+// StartsAsNamesake reports whether c has started in another role than a Login's StartRole, by the same name.
+func (c *Conn) StartsAsNamesake(role string) bool {
+	return role != "" && role != c.startRole && settings.RoleName(role) == settings.RoleName(c.startRole)
 }

@@ -20,7 +20,8 @@ type Login struct {
 	Secret     Secret
 	Defaults   *Defaults // those with which a client logged in; nil means the present ones
 	Startup    settings.Startup
-	KeepsState bool // what a login trigger leaves stays on the backend
+	StartRole  string // the settings.RoleValue of a role that those have the client start in, or ""
+	KeepsState bool   // what a login trigger leaves stays on the backend
 }
 
 // host is one server that may be the primary.

@@ -86,9 +86,26 @@ func (d *Defaults) Role() string {
 // Database returns the database's OID.
 func (d *Defaults) Database() string { return d.database }
 
-// SetsAlike reports whether d is known to have the settings of another role's defaults, but perhaps for a default of becoming that role.
+// SetsAlike reports whether a login with d is known to start like one of another role, as whichever role that one starts.
 func (d *Defaults) SetsAlike(other *Defaults, role string) bool {
-	return d != nil && other != nil && (d.set == other.set || d.set == other.set.With(settings.Role, role))
+	if d == nil || other == nil {
+		return false
+	}
+	_, becomes := other.set.Get(settings.Role)
+	return d.set == other.set || !becomes && d.set == other.set.With(settings.Role, role)
+}
+
+// Gained returns the custom settings that a backend which has read d has, and that a login with older defaults lacked.
+// No backend can forget one, so they read as empty there, and not as NULL.
+func (d *Defaults) Gained(older *Defaults) (names []string) {
+	if older != nil && d.set != older.set {
+		for name := range d.set.Outside(older.set) {
+			if older.TakesAnyValue(name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }
 
 // SameLogin reports whether the two are of one role in one database, and not of others that have had the same names.

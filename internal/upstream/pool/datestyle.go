@@ -16,7 +16,7 @@ func (p *Pool) CompleteStartup(ctx context.Context, login backend.Login) (settin
 		return login.Startup, nil
 	}
 	style, err := p.dateStyles.Get(ctx, login, deciding)
-	return login.Startup.WithDateStyle(style), err
+	return login.Startup.Replacing(settings.DateStyle, style), err
 }
 
 // readDateStyle needs a new backend, since one from before a reload keeps what it got then.

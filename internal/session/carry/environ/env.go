@@ -26,19 +26,20 @@ const maxMergedSettings = 4 << 10
 
 // Env is a client's settings, and what follows from them.
 type Env struct {
-	Watched  *login.Profile   // the latest, which goes stale when the server reloads
-	Startup  settings.Startup // its backends have logged in with this
-	Given    settings.Set     // by Startup
-	Loan     *Loan            // nil if no backend can be lent to it
-	Lent     bool             // its backends are, so Settings has what Startup lacks
-	sources  sources
-	Spelt    settings.Set     // the application_name of its login
-	Named    settings.Set     // the same as its backends are given it later
-	Settings settings.Set     // what its backends are given, as of the last transaction's end
-	Valued   settings.Set     // Settings, less those that are Unset
-	Shaping  settings.Set     // those of Settings that a plan may hold
-	assigned settings.Set     // the custom ones that have values of their own, by the statements so far
-	Params   []settings.Param // what the client has been told; shared, so copied to be changed
+	Watched   *login.Profile   // the latest, which goes stale when the server reloads
+	Startup   settings.Startup // its backends have logged in with this
+	StartRole string           // see backend.Login
+	Given     settings.Set     // by Startup
+	Loan      *Loan            // nil if no backend can be lent to it
+	Lent      bool             // its backends are, so Settings has what Startup lacks
+	sources   sources
+	Spelt     settings.Set     // the application_name of its login
+	Named     settings.Set     // the same as its backends are given it later
+	Settings  settings.Set     // what its backends are given, as of the last transaction's end
+	Valued    settings.Set     // Settings, less those that are Unset
+	Shaping   settings.Set     // those of Settings that a plan may hold
+	assigned  settings.Set     // the custom ones that have values of their own, by the statements so far
+	Params    []settings.Param // what the client has been told; shared, so copied to be changed
 
 	Dialect          sqltext.Dialect
 	ASCIISafe        bool         // no byte of a multibyte character looks like ASCII
