@@ -36,7 +36,7 @@ func FoldsSetting(root *Node) bool { return readPart(root).folds }
 func readPart(n *Node) (p part) {
 	if len(n.Items) == 0 && strings.HasSuffix(n.Field, "type") {
 		oid := n.Number()
-		return part{styled: slices.Contains(styledTypes, oid), printed: oid > 1 && !isPrintedAlike(oid)}
+		return part{styled: slices.Contains(styledTypes, oid), printed: oid > 1 && !IsPrintedAlike(oid)}
 	}
 	args, varying, given := n.Get("args"), map[*Node]bool{}, part{} // given is of the arguments that are constant
 	for _, item := range n.Items {
@@ -81,6 +81,7 @@ func readCall(n *Node, p, given part) part {
 
 func isNull(n *Node) bool { return n.Get("constisnull").Word == "true" }
 
-func isPrintedAlike(oid uint32) bool {
+// IsPrintedAlike reports whether the text of a type's values is known to depend on no setting.
+func IsPrintedAlike(oid uint32) bool {
 	return Timeless(oid) && !slices.Contains([]uint32{pgtype.Float4OID, pgtype.Float8OID, pgtype.ByteaOID}, oid)
 }

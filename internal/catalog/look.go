@@ -14,7 +14,10 @@ const functionNamesIndex, filesIndex = 2691, 3455
 // HearSQL takes a lock, at which a backend hears of committed DDL. It is NULL.
 const HearSQL = "pg_catalog.pg_relation_size(1::pg_catalog.oid::pg_catalog.regclass, 'main')"
 
-// WithoutScan is true if a condition is, and the backend has known that without a scan of an index. It needs track_counts.
+// CountsScansSQL is true if the backend reads the catalog by its indexes, and counts that.
+const CountsScansSQL = "pg_catalog.texteq(pg_catalog.current_setting('track_counts'), 'on') AND pg_catalog.texteq(pg_catalog.current_setting('ignore_system_indexes'), 'off')"
+
+// WithoutScan is true if a condition is, and the backend has known that without a scan of an index. It needs CountsScansSQL.
 func WithoutScan(index int, condition string) string {
 	scans := fmt.Sprintf("pg_catalog.pg_stat_get_xact_numscans('%d')", index)
 	return "pg_catalog.int8eq(" + scans + ", CASE WHEN " + condition + " THEN " + scans + " END) IS TRUE" // arguments are computed in their order

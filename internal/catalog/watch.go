@@ -65,10 +65,9 @@ func (w Watch) Join(other Watch) {
 
 // unversioned has what a plan holds of a catalog's row, and what can change while the row stays and the server keeps the plan.
 var unversioned = map[string]string{
-	"pg_class":     ofSchema("relnamespace"),
-	"pg_operator":  ofSchema("oprnamespace"),
-	"pg_proc":      ofSchema("pronamespace") + ", pg_catalog.has_function_privilege(oid, 'EXECUTE')",
-	"pg_ts_config": ofSchema("cfgnamespace"),
+	"pg_class":    ofSchema("relnamespace"),
+	"pg_operator": ofSchema("oprnamespace"),
+	"pg_proc":     ofSchema("pronamespace") + ", pg_catalog.has_function_privilege(oid, 'EXECUTE')",
 	"pg_type": ofSchema("typnamespace") + ", ARRAY(SELECT xmin FROM pg_catalog.pg_enum" +
 		" WHERE enumtypid OPERATOR(pg_catalog.=) ANY (ARRAY[pg_type.oid, typelem, typbasetype]) ORDER BY oid::pg_catalog.int8)",
 }

@@ -24,6 +24,9 @@ func (w *walk) call(key catalog.Key, u use, args []argument, t *trigger) {
 	if o == nil || !w.spend(len(o.functions)) {
 		return
 	}
+	if w.under&inlined != 0 && u.has(invoke) && o.mayGivePrinted() {
+		w.Kinds |= KeepsStyle
+	}
 	if w.holding.noteHeldCall(o, u, args); o.many {
 		w.postpone(key, func(key catalog.Key) { w.call(key, u, args, t) })
 	}
@@ -34,8 +37,10 @@ func (w *walk) call(key catalog.Key, u use, args []argument, t *trigger) {
 		w.noteCall(o, u, args)
 	}
 	for _, f := range o.functions {
-		switch {
-		case !u.has(invoke) && (!f.takesOne() || f.Name == "set_config" && f.BuiltIn):
+		if !u.has(invoke) && (!f.takesOne() || f.Name == "set_config" && f.BuiltIn) {
+			continue
+		}
+		switch w.noteSignature(f, args); {
 		case !f.BuiltIn:
 			w.function(f, args, t)
 		case listed, w.builtin(f.Name, args), f.Volatility == catalog.Immutable, f.Internal:
@@ -51,6 +56,9 @@ const unseenWork = RunsCode | Writes | Draws | DrawsAny | SkipsWithin | Notifies
 func (w *walk) function(f *function, args []argument, t *trigger) {
 	outer, under, definer := w.where, w.under, w.definer
 	defer func() { w.where, w.under, w.definer = outer, under, definer }()
+	if under&caching != 0 && f.Defaults != "" {
+		w.once(&f.filled)
+	}
 	if (f.body != nil || f.Tree != "") && (under&adjusting != 0 || under&borrowing != 0 && f.Definer == "") { // another caller may meet its plans
 		w.Kinds |= Plans
 	}
@@ -79,7 +87,7 @@ func (w *walk) function(f *function, args []argument, t *trigger) {
 		include(&w.rights, Right{f.OID, true, w.roleUnder(under)})
 	}
 	w.definer = cmp.Or(f.Definer, definer)
-	if w.inDomain() && f.body != nil && !isKnownExtension(f.Extension) && slices.ContainsFunc(f.Types, isOwn) { // the path decides on such a type's operators
+	if w.inDomain() && f.body != nil && !IsKnownExtension(f.Extension) && slices.ContainsFunc(f.Types, isOwn) { // the path decides on such a type's operators
 		w.Kinds |= KeepsStyle
 	}
 	if f.gives&^under&rastering != 0 && strings.Contains(f.Name, "mapalgebra") { // the extension's own calls name its own code

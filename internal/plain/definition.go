@@ -125,7 +125,7 @@ func (s *scanner) object(c cursor, later use) {
 	case "extension":
 		c.advance()
 		c.take("if", "not", "exists")
-		if name := s.nameOrString(&c); !isKnownExtension(name) {
+		if name := s.nameOrString(&c); !IsKnownExtension(name) {
 			s.refuse("runs the script of an extension that is not known", Unseen)
 		}
 		return

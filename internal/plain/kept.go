@@ -36,5 +36,5 @@ func (w *walk) addUses(uses map[catalog.Key]use) {
 
 // mayVanish reports whether the server, if f is strict, may replace a call by NULL.
 func (f *function) mayVanish(args []argument) bool {
-	return !isKnownExtension(f.Extension) && slices.ContainsFunc(args, func(a argument) bool { return !a.moves && a.value.null })
+	return !IsKnownExtension(f.Extension) && slices.ContainsFunc(args, func(a argument) bool { return !a.moves && a.value.null })
 }

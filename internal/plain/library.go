@@ -42,7 +42,8 @@ var (
 // KnownExtensions returns a pattern, which the server reads alike, for the names of those whose code is known.
 func KnownExtensions() string { return knownExtension.String() }
 
-func isKnownExtension(name string) bool { return knownExtension.MatchString(name) }
+// IsKnownExtension reports whether the code of an extension or a library is known.
+func IsKnownExtension(name string) bool { return knownExtension.MatchString(name) }
 
 // callC takes a function in C at its word, unless more is known. t is nil unless a trigger calls it.
 func (w *walk) callC(f *function, t *trigger) {

@@ -58,6 +58,7 @@ func (s *session) areUnchanged(definitions []*plain.Verdict, since plain.Moment,
 // distrustPlans follows a client's DISCARD, after which no backend's older plans may serve it.
 func (s *session) distrustPlans() {
 	s.merger.DiscardPlans()
+	s.rider.DiscardPlans()
 	s.history.DiscardPlans(plain.Now())
 	s.statements.DiscardPlans()
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // QuietSQL is true if the backend has heard of no change to any relation since it last asked for the file $1, which no relation has.
-var QuietSQL = CountsSQL + " AND " + catalog.FileStaysUnknownSQL("$1")
+var QuietSQL = catalog.CountsScansSQL + " AND " + catalog.FileStaysUnknownSQL("$1")
 
 // AllHoldSQL is true if the facts of many tables still hold. $2 is their Setting. Each has an element in the arrays from $3 on:
 // its RelationList, Version, name as written, OID, Schema, RowSecurity and Readable, and whether its Version may be taken to hold while

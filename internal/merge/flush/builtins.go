@@ -2,7 +2,6 @@ package flush
 
 import (
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
-	merge "github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
@@ -13,8 +12,8 @@ import (
 
 var (
 	// listenForFunctions begins such a time, and returns whether the backend can tell its end.
-	listenForFunctions = Statement{SQL: "SELECT " + merge.CountsSQL + ", " + catalog.FunctionsQuietSQL, light: true}
-	functionsQuiet     = Statement{SQL: "SELECT " + failUnless(merge.CountsSQL+" AND "+catalog.FunctionsQuietSQL, "a function has changed, so this batch will be sent again"), light: true}
+	listenForFunctions = Statement{SQL: "SELECT " + catalog.CountsScansSQL + ", " + catalog.FunctionsQuietSQL, light: true}
+	functionsQuiet     = Statement{SQL: "SELECT " + failUnless(catalog.CountsScansSQL+" AND "+catalog.FunctionsQuietSQL, "a function has changed, so this batch will be sent again"), light: true}
 	discardPlans       = Statement{SQL: "DISCARD PLANS", light: true}
 )
 

@@ -12,7 +12,6 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
-	merge "github.com/pgcarpool/pgcarpool/internal/merge/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -63,8 +62,8 @@ const relationsAskedSQL = "pg_catalog.pg_filenode_relation('0', '4') IS NULL"
 // another error, since a backend can answer it only once.
 var followersReport = Statement{
 	SQL: "SELECT pg_catalog.now(), pg_catalog.clock_timestamp() WHERE " + backend.DurableCondition + " AND CASE WHEN NOT " + relationsAskedSQL + " THEN NULL" +
-		" WHEN $1 IS NULL THEN pg_catalog.num_nulls(pg_catalog.pg_stat_force_next_flush()) IS NOT NULL AND " + merge.CountsSQL + " WHEN " +
-		failUnless(merge.CountsSQL+" AND pg_catalog.int8eq("+backend.LoadedSQL+", $1) AND pg_catalog.timestamptz_lt(pg_catalog.clock_timestamp(), $2)"+
+		" WHEN $1 IS NULL THEN pg_catalog.num_nulls(pg_catalog.pg_stat_force_next_flush()) IS NOT NULL AND " + catalog.CountsScansSQL + " WHEN " +
+		failUnless(catalog.CountsScansSQL+" AND pg_catalog.int8eq("+backend.LoadedSQL+", $1) AND pg_catalog.timestamptz_lt(pg_catalog.clock_timestamp(), $2)"+
 			" AND pg_catalog.int84eq("+readsSQL+", 0)", "a definition may have been read, so this row will be sent again") +
 		" THEN pg_catalog.int4div(1, (" + catalog.FunctionsQuietSQL + ")::pg_catalog.int4)::pg_catalog.bool END",
 	Params: []uint32{pgtype.Int8OID, pgtype.TimestamptzOID},

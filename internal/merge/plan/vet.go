@@ -104,6 +104,7 @@ func (b *builder) vetTable() {
 		b.note(b.vetStored(e, 0))
 	}
 	b.vetKept()
+	b.plan.Unlisted = b.Names.HoldsUnlisted(b.Table)
 }
 
 // rules lists the stored expressions that any row may run. A default is vetted only if the row uses it.
@@ -138,11 +139,7 @@ func clientsSettings(e *catalog.Expression) (n int) {
 
 // foldsTimed reports whether e could fix, for a statement or a prepared plan, a result that is right for only one time or zone.
 func (b *builder) foldsTimed(e *catalog.Expression) bool {
-	folded := e.Folded
-	if strings.HasPrefix(e.Place, "policy ") { // the planner may put the statement's values in the columns' place
-		folded = e.Calls
-	}
-	return slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.Timed() && slices.Contains(decimal(folded), f.Asked) })
+	return slices.ContainsFunc(b.Names.Functions, func(f catalog.Function) bool { return f.Timed() && slices.Contains(decimal(e.MayFold()), f.Asked) })
 }
 
 // vetStored checks an expression of the table, which depends on so many sequences. It may draw once.

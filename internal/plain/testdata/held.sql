@@ -59,3 +59,72 @@ CREATE DOMAIN word AS text; CREATE TABLE worded (id int, word word);
 ? -covered | SELECT pg_advisory_lock(1)
 ? -covered | INSERT INTO worded (id) VALUES ($1)
 ? -covered | SELECT '{x}'::word[]
+
+-- Only listed types and calls are covered, wherever they stand.
+CREATE VIEW searched AS SELECT to_tsquery('english', 'cats');
+CREATE TABLE indexed (id int, body text, words tsvector GENERATED ALWAYS AS (to_tsvector('english', coalesce(body, '') || ' ')) STORED);
+CREATE INDEX ON indexed USING gin (to_tsvector('english', body));
+CREATE TABLE tagged (id int, words tsvector DEFAULT to_tsvector('english', 'cats'));
+CREATE TYPE owned AS (by regrole); CREATE TYPE owners AS RANGE (subtype = regrole, subtype_opclass = oid_ops);
+CREATE TABLE granted (id int, rights aclitem[]);
+CREATE TABLE shapes (id serial, path path, price money, page xml);
+? -covered | SELECT * FROM searched
+? bare | INSERT INTO indexed (id, body) VALUES ($1, $2)
+? -covered | INSERT INTO tagged (id) VALUES ($1)
+? -covered | SELECT '(app)'::owned
+? -covered | SELECT '[app,app]'::owners
+? -covered | SELECT id FROM granted
+? -covered | SELECT '{account}'::regclass[]
+? -covered | SELECT '{app}'::_regrole
+? -covered | SELECT pg_partition_root('account')
+? -covered | SELECT pg_typeof(id) IN ('int4', 'word') FROM account
+? -covered | SELECT 1 FROM pg_type WHERE typinput IN ('int4in', 'touch')
+? covered | INSERT INTO shapes (path, price, page) VALUES ('((0,0),(1,1))'::path, '1'::money, '<a/>'::xml)
+? covered | SELECT nextval('shapes_id_seq')
+
+-- A role's attributes or groups decide whether it reaches these.
+CREATE TABLE closed (id int); ALTER TABLE closed ENABLE ROW LEVEL SECURITY;
+CREATE SCHEMA private; CREATE TABLE private.hidden (id int);
+? covered -bare secured | SELECT id FROM closed
+? covered -bare secured | SELECT id FROM private.hidden
+
+-- A compiled caller keeps which variables take a procedure's outputs.
+CREATE PROCEDURE price(INOUT total int) LANGUAGE plpgsql AS 'BEGIN total := 1; END';
+CREATE FUNCTION priced() RETURNS int LANGUAGE plpgsql AS 'DECLARE n int; BEGIN CALL price(n); RETURN n; END';
+? KeepsTypes -KeepsPath | SELECT priced()
+CREATE PROCEDURE private.price(INOUT cost int) LANGUAGE plpgsql AS 'BEGIN cost := 2; END';
+? KeepsTypes KeepsPath | SELECT priced()
+
+-- A backend keeps the result of an IMMUTABLE call in a domain's check, unless that is sure to be given the value.
+CREATE FUNCTION setting(name text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN current_setting(name); END';
+CREATE FUNCTION matches(v text, name text) RETURNS bool STABLE LANGUAGE sql AS 'SELECT v = public.setting(name)';
+CREATE FUNCTION usual(v text, own text DEFAULT setting('app.tenant')) RETURNS bool STABLE LANGUAGE plpgsql AS 'BEGIN RETURN v = own; END';
+CREATE OPERATOR !! (rightarg = text, function = setting);
+CREATE DOMAIN helped AS text CHECK (matches(VALUE, 'app.tenant'));
+CREATE DOMAIN by_name AS text CHECK (VALUE = setting(name => 'app.tenant'));
+CREATE DOMAIN operated AS text CHECK (VALUE = !! 'app.tenant'::text);
+CREATE DOMAIN coalesced AS text CHECK (VALUE = setting(coalesce('app.tenant', VALUE)));
+CREATE DOMAIN defaulted AS text CHECK (usual(VALUE));
+CREATE DOMAIN moving AS text CHECK (setting('app.' || lower(VALUE)) <> '');
+? Compiles | SELECT 'a'::helped
+? Compiles | SELECT 'a'::by_name
+? Compiles | SELECT 'a'::operated
+? Compiles | SELECT 'a'::coalesced
+? Compiles | SELECT 'a'::defaulted
+? -Compiles | SELECT 'a'::moving
+
+-- And the text of a constant float or bytea in an inlined body.
+CREATE TABLE labelled (k int, t text);
+CREATE FUNCTION label(k int, t text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT k::text || lower(substr(btrim(t), 1, length(t) - 1))';
+CREATE INDEX ON labelled (label(k, t));
+? -KeepsStyle | INSERT INTO labelled VALUES (1)
+CREATE OR REPLACE FUNCTION label(k int, t text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT t || (1 / 3::real)::text';
+? KeepsStyle | INSERT INTO labelled VALUES (1)
+CREATE OR REPLACE FUNCTION label(k int, t text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT t || CAST(1 / CAST(3 AS double precision) AS text)';
+? KeepsStyle | INSERT INTO labelled VALUES (1)
+CREATE OR REPLACE FUNCTION label(k int, t text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT t || sqrt(2)::text';
+? KeepsStyle | INSERT INTO labelled VALUES (1)
+CREATE OR REPLACE FUNCTION label(k int, t text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT t || (3 ^ -1)::text';
+? KeepsStyle | INSERT INTO labelled VALUES (1)
+CREATE OR REPLACE FUNCTION label(k int, t text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT t || int4send(7)::text';
+? KeepsStyle | INSERT INTO labelled VALUES (1)

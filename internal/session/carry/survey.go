@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -31,7 +32,7 @@ type Survey struct {
 	// no lastval. If the server cannot tell, it is nil, and only the proof can rule out a draw.
 	reads map[uint32]int64
 
-	// misses is the count of missesSQL, or empty if the role may not ask for that.
+	// misses is the count of missesSQL, or empty if the role may not ask for that, or the backend does not count it.
 	misses string
 
 	// named, if not nil, has the session's sequences for each name in the text's calls. Each call also gets so many of the latest.
@@ -73,7 +74,7 @@ RAISE triggered_action_exception; EXCEPTION WHEN triggered_action_exception THEN
 // A survey gives its result to the session, or leaves it in a setting for the rest of its Query.
 const (
 	tellSQL = `FOR i IN 1..COALESCE(pg_catalog.array_length(lacks, 1), 0) LOOP RAISE INFO '% %', lacks[i][1], lacks[i][2]; END LOOP;
-IF pg_catalog.has_function_privilege('pg_catalog.pg_filenode_relation(pg_catalog.oid, pg_catalog.oid)'::pg_catalog.text, 'EXECUTE'::pg_catalog.text)
+IF ` + catalog.CountsScansSQL + ` AND pg_catalog.has_function_privilege('pg_catalog.pg_filenode_relation(pg_catalog.oid, pg_catalog.oid)'::pg_catalog.text, 'EXECUTE'::pg_catalog.text)
 THEN RAISE INFO '` + missesTag + `%', ` + missesSQL + `; END IF;`
 	missesTag   = "misses "
 	keepSQL     = `PERFORM pg_catalog.set_config('` + keptSetting + `', pg_catalog.json_object(lacks::pg_catalog.text[])::pg_catalog.text, true);`

@@ -159,7 +159,7 @@ func (t *trip) giveCopy(i int) {
 	}
 	k := t.driver.Copy(g.form)
 	g.copy = k
-	g.fresh = !k.Holds(g.form.CopyKey) || k.Desc == nil || !g.held.Covered || k.At <= t.driver.KnownSince(g.held) || t.left-plain.Moment(t.lane.shakenAt.Load()) < settling
+	g.fresh = !k.Holds(g.form.CopyKey) || k.Desc == nil || !g.held.Covered || k.At <= t.servesSince(g) || t.left-plain.Moment(t.lane.shakenAt.Load()) < settling
 	if g.fresh {
 		t.driver.Renew(k)
 		l.Send = wire.AppendParse(wire.AppendClose(l.Send, wire.KindStatement, k.Name), k.Name, g.form.SQL, g.form.Types)

@@ -13,11 +13,11 @@ import (
 // pays about a microsecond to set up each call in it, whether that is reached or not. So there is a text for each shape, with only what
 // that needs. See journal/cheaper-lease.md.
 
-// shape says what a guard asks. Its lowest bits are the Demand, less one.
+// shape says what a guard asks.
 type shape uint8
 
 const (
-	asksActor shape = 4 << iota
+	asksActor shape = 1 << iota
 	asksRole
 	hasCasts // the database has some of its own
 	asksType
@@ -30,9 +30,9 @@ const (
 // guards are made when they are first needed.
 var guards [shapes]atomic.Pointer[Statement]
 
-// guard returns the statement for a look that demands something, and its arguments.
+// guard returns the statement for a look that Guards, and its arguments.
 func (l *Look) guard() (Statement, []string) {
-	h, s := &l.Held, shape(l.Demand-1)
+	h, s := &l.Held, shape(0)
 	casts, loaded, _ := strings.Cut(l.Stamp, " ")
 	args := append(make([]string, 0, 7), loaded)
 	ask := func(part shape, needed bool, values ...string) {
@@ -67,7 +67,7 @@ func (s shape) sql() string {
 	if s&asksActor != 0 {
 		terms = append(terms, askActorSQL(next())+" IS NOT NULL")
 	}
-	terms = append(terms, catalog.FunctionsQuietSQL, "pg_catalog.int84eq("+rolesSQL+", 0)", newSnapshotSQL, "pg_catalog.int8eq("+loadedSQL+", $1)")
+	terms = append(terms, catalog.FunctionsQuietSQL, catalog.RelationsQuietSQL, "pg_catalog.int84eq("+rolesSQL+", 0)", newSnapshotSQL, "pg_catalog.int8eq("+loadedSQL+", $1)")
 	if s&asksRole != 0 {
 		terms = append(terms, "pg_catalog.nameeqtext(CURRENT_USER, "+next()+")")
 	}
@@ -85,8 +85,5 @@ func (s shape) sql() string {
 		terms = append(terms, "pg_catalog.texteq("+typesSQL(catalog.TypesSQL(next()), catalog.LabelsSQL(next()))+", "+next()+")")
 	}
 	const fails = "'pgcarpool sends a statement again, since a definition has changed'::pg_catalog.cstring"
-	const isLone, isNot = "'t'::pg_catalog.cstring", "'f'::pg_catalog.cstring"
-	lone, quiet := " WHEN "+loneSQL+" THEN "+isLone, " WHEN "+catalog.RelationsQuietSQL+" THEN "+isNot
-	passes := map[Demand]string{DemandSteady: " WHEN true THEN " + isNot, DemandUnhidden: lone + quiet, DemandRelations: quiet, DemandLone: lone}
-	return "SELECT pg_catalog.boolin(CASE WHEN (" + strings.Join(terms, " AND ") + ") IS NOT TRUE THEN " + fails + passes[Demand(s%asksActor)+1] + " ELSE " + fails + " END)"
+	return "SELECT pg_catalog.boolin(CASE WHEN " + strings.Join(terms, " AND ") + " THEN 't'::pg_catalog.cstring ELSE " + fails + " END)"
 }

@@ -38,6 +38,6 @@ func ChangedMeanwhileSQL(outdated bool, witnessed int64) string {
 	}
 	return "SELECT FROM (SELECT CASE WHEN " + untold + " THEN true ELSE " + catalog.HearSQL + " IS NOT NULL END, " +
 		catalog.WithoutScan(namesakesIndex, noFunctionSQL) + ", " + catalog.WithoutScan(operatorNamesIndex, noOperatorSQL) +
-		" OFFSET 0) quiet (untold, functions, operators) WHERE untold OR NOT (functions AND operators AND " + countedSQL +
+		" OFFSET 0) quiet (untold, functions, operators) WHERE untold OR NOT (functions AND operators AND " + catalog.CountsScansSQL +
 		" AND pg_catalog.int8eq(" + checksSQL + ", " + strconv.FormatInt(witnessed, 10) + "))"
 }

@@ -6,12 +6,9 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
 
-// countedSQL is true if the backend keeps the counts by which it shows what it has heard of.
-const countedSQL = "pg_catalog.texteq(pg_catalog.current_setting('track_counts'), 'on')"
-
 // Names gives true if no relation has changed since the backend last ran it or a Look, and then its Reads of all but relations.
 // See journal/new-names.md.
-var Names = Statement{12, "SELECT CASE WHEN " + catalog.HearSQL + " IS NULL THEN " + catalog.RelationsQuietSQL + " AND " + countedSQL + " END, " + othersSQL}
+var Names = Statement{12, "SELECT CASE WHEN " + catalog.HearSQL + " IS NULL THEN " + catalog.RelationsQuietSQL + " AND " + catalog.CountsScansSQL + " END, " + othersSQL}
 
 // LookUp returns a query's Statement, if it is one of catalog.LookUps.
 func LookUp(sql string) (Statement, bool) {

@@ -57,7 +57,10 @@ func (s *Sharer) borrows(k *residue.Copy, st *prepared.Statement) bool {
 	if !p.shares || k.Desc == nil || k.Profile != p.profile || !isAlike(k.Desc, st.Desc) || k.Used < st.At && len(st.Desc.Fields) > 0 || st.Freeze != prepared.NoTime {
 		return false
 	}
-	if k.At > s.Check.RolesAt && s.isBare(st) {
+	if k.At <= p.client.Discarded && !k.Blank {
+		return false
+	}
+	if k.At > s.Check.ChangedAt() && s.isBare(st) {
 		s.Counters.Bare.Inc()
 		k.Serial, st.Kept = nobodys, 0
 		return true
@@ -66,7 +69,7 @@ func (s *Sharer) borrows(k *residue.Copy, st *prepared.Statement) bool {
 		s.renew(k, st, false)
 		return true
 	}
-	if !s.mayArm(BehindBind, k.At) || k.Exposed && k.At < s.Check.RelationsSince() {
+	if !s.mayArm(BehindBind, k.At) {
 		return false
 	}
 	s.arm(BehindBind, k.At)

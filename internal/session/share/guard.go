@@ -81,10 +81,7 @@ func (s *Sharer) AfterExecute() {
 }
 
 func (s *Sharer) queueGuard() {
-	p, look := &s.step, lease.Look{Held: s.step.held, Role: s.step.scope.role}
-	if p.made != 0 {
-		look.Demand = s.Check.Demand(p.held, p.made)
-	}
+	look := lease.Look{Held: s.step.held, Role: s.step.scope.role, Guards: s.step.made != 0}
 	s.queueLook(look, relay.Op{Hidden: true, Guards: true, Undone: s.doubt})
 	if s.needsSavepoint() {
 		s.run(lease.Release, relay.Op{Hidden: true, Guards: true})
@@ -98,8 +95,6 @@ func (s *Sharer) queueLook(look lease.Look, o relay.Op) {
 		if takes(row); !s.Check.LookFitted() {
 			s.doubt()
 			s.step.client.Unguarded = plain.Now() + unguardedFor
-		} else if k := s.step.copy; k != nil {
-			k.Exposed = s.step.held.Searches && !s.Check.WasLone()
 		}
 	}
 	s.run(st, o, args...)

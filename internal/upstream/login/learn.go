@@ -94,7 +94,7 @@ func (a *Account) LearnRights(rights Rights, read time.Time) {
 	}
 	if former := a.rights.memberships; former != "" && former != rights.memberships {
 		a.regroup(read)
-	} else if rights.memberships == "" { // they are withheld, so each login has a trial
+	} else if rights.memberships == "" || rights.database == "" || rights.database != a.rights.database { // its owner is in a group of its own. What is withheld may have changed
 		a.doubtPaths()
 	}
 	a.rights = rights
