@@ -40,9 +40,9 @@ func (s *session) roleOIDs() []string {
 	return slices.DeleteFunc(oids, func(oid string) bool { return oid == "" })
 }
 
-// followsStartRole takes the pool's error. If the role that the client took at its login has been renamed, it has its backends start by the new name.
-func (s *session) followsStartRole(ctx context.Context, err error) bool {
-	if s.env.StartRole == "" || sqlerr.From(err).Severity != "FATAL" {
+// followsStartRole follows a refused login. If the role that the client took at its login has been renamed, it has its backends start by the new name.
+func (s *session) followsStartRole(ctx context.Context) bool {
+	if s.env.StartRole == "" {
 		return false
 	}
 	role := s.m.pool.RoleNow(ctx, s.env.StartRole)
