@@ -128,7 +128,7 @@ func (w *walk) needs(f *function) bool {
 
 // unsettled reports whether more knowledge of values could prove more of some facts.
 func (w *walk) unsettled(body *facts) bool {
-	return body.why != "" || slices.ContainsFunc(body.calls, func(c call) bool {
+	return body.why != "" || len(body.prefixes) > 0 || slices.ContainsFunc(body.calls, func(c call) bool {
 		partly := func(a argument) bool { return slices.ContainsFunc(a.value.alts, hasHole) }
 		if c.key.Name == "set_config" && len(c.args) == 3 {
 			return partly(c.args[0]) || partly(c.args[2])

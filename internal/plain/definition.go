@@ -91,6 +91,8 @@ func (s *scanner) makes(c cursor) {
 	if name := c.takeName(); name != nil && len(s.Makes) < maxNames {
 		last := name[len(name)-1]
 		if hasHole(last) {
+			start, _, _ := strings.Cut(strings.TrimPrefix(last, identHole), holePrefix)
+			include(&s.prefixes, start)
 			last = Unknown
 		}
 		include(&s.Makes, last)

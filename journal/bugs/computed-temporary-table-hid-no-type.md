@@ -10,6 +10,6 @@ Case: `wrong-temporary-table-with-a-computed-name-hides-no-type`. Found by a mod
 
 **Cost.** A connection whenever a backend that has had such a table, and has kept a type, changes hands. A query ahead of some calls there.
 
-**Left,** with `wrong-late-temporary-table-that-hides-a-type-is-refused`: one late statement that both makes the table and calls the function still gets the old type. Refusing that would fail every such function, whatever its table's name.
+**Left,** and [since fixed](loss-function-that-makes-a-temporary-table-rounds-by-another-clients-type.md): one late statement that both makes the table and calls the function.
 
 **Test.** `TestComputedTemporaryTableGivesNoOtherClientsType`.

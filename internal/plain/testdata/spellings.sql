@@ -72,6 +72,15 @@ CREATE FUNCTION s1.allowed(int) RETURNS bool RETURN false;
 ? plain -KeepsTypes | DO 'DECLARE t character varying COLLATE "C"; u timestamp with time zone; r record; BEGIN END'
 ? plain declares:staged | DO 'DECLARE t staged.amount%TYPE; BEGIN END'
 ? makes:a makes:b makes:c -makes:d | CREATE TEMP TABLE IF NOT EXISTS a (); CREATE TYPE pg_temp.b AS (); SELECT INTO TEMP TABLE c; CREATE TABLE d ()
+CREATE TABLE work (v float8);
+CREATE FUNCTION pass(n numeric) RETURNS text LANGUAGE plpgsql AS 'DECLARE x work.v%TYPE := n; BEGIN RETURN x; END';
+CREATE FUNCTION stage(name text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE format('CREATE TEMP TABLE %I (v numeric)', name); END$$;
+CREATE FUNCTION job(name text) RETURNS text LANGUAGE plpgsql AS $$BEGIN PERFORM stage(name); RETURN pass(1); END$$;
+CREATE FUNCTION numbered(n int) RETURNS text LANGUAGE plpgsql AS $$BEGIN EXECUTE format('CREATE TEMP TABLE %I ()', 'job_' || n); RETURN pass(1); END$$;
+? makes:work | SELECT job('work')
+? makes:other -makes:work | SELECT job('other')
+? makes:work | SELECT job(reverse('krow'))
+? -makes:work | SELECT numbered(length(version()))
 
 -- Libraries that run SQL of their own. None of them need be installed.
 CREATE FUNCTION area() RETURNS int RETURN 1;
