@@ -64,7 +64,8 @@ func (s *scanner) create(c cursor) {
 	c.take("or", "replace")
 	c.takeAny("global", "local")
 	temporary := c.takeAny("temp", "temporary") || c.has("pg_temp", ".")
-	for c.takeAny("unlogged", "unique", "recursive", "constraint", "default") {
+	s.Unlogged = c.takeAny("unlogged") || s.Unlogged
+	for c.takeAny("unique", "recursive", "constraint", "default") {
 	}
 	if !temporary {
 		s.Kinds |= Definitions

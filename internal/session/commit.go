@@ -65,6 +65,9 @@ func (s *session) secure(checked bool) error {
 			return l.Lose(err)
 		}
 	}
+	if b := l.Work.Bookmark; b.Generation != 0 && l.Work.Commits.StoredRows() && !l.Work.Reach.Unlogged && s.holds&carry.Temporary == 0 {
+		s.m.pool.NoteWrite(b)
+	}
 	l.Work.Commits.NoteSecured()
 	return nil
 }

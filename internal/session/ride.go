@@ -48,7 +48,11 @@ func (s *session) answerRead(st *prepared.Statement) (done bool, err error) {
 		s.rider.Alight(false)
 		return false, nil
 	}
-	s.tellUpTo(s.rider.Answer(0).Bookmark)
+	bookmark := s.rider.Answer(0).Bookmark
+	for i := range legs {
+		bookmark.Unlogged = bookmark.Unlogged || s.rider.Answer(i).Verdict.Unlogged
+	}
+	s.tellUpTo(bookmark)
 	s.habit.Note(s.rider.Answer(0).Packed && s.current.Size <= dockedRequest)
 	for i, leg := range legs {
 		if i > 0 {

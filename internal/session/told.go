@@ -9,20 +9,28 @@ import (
 // tellUpTo comes ahead of the replies of a transaction. Without a bookmark they may tell of any commit so far.
 func (s *session) tellUpTo(b backend.Bookmark) {
 	if s.bounded = b.Generation != 0; s.bounded {
-		s.tellDraws()
+		s.tellUnlogged()
 		s.m.pool.TellUpTo(&s.client.Told, b)
 	}
 }
 
 // tellAny comes ahead of replies that nothing bounds.
 func (s *session) tellAny() {
-	s.tellDraws()
+	s.tellUnlogged()
 	s.m.pool.Tell(&s.client.Told)
 }
 
-func (s *session) tellDraws() {
-	if s.link != nil && s.link.Work.Reach.Kinds.Has(plain.Draws|plain.DrawsAny|plain.Unseen) {
+// tellUnlogged notes what the replies may rest on that no commit has put in the log.
+func (s *session) tellUnlogged() {
+	if s.link == nil {
+		return
+	}
+	reach := &s.link.Work.Reach
+	if reach.Kinds.Has(plain.Draws | plain.DrawsAny | plain.Unseen) {
 		s.client.Told.Drew(s.m.pool.Now())
+	}
+	if reach.Unlogged {
+		s.client.Told.MetUnlogged()
 	}
 }
 

@@ -38,3 +38,8 @@ func (b *Backend) bookmarkOf(end ending, committed bool) backend.Bookmark {
 	mark.LSN, mark.XID, mark.Horizon, mark.Durable = end.bookmark.LSN, end.bookmark.XID, end.bookmark.Horizon, committed
 	return mark
 }
+
+// MeetsUnlogged reports whether a row that has run may have used an unlogged table.
+func (r *Row) MeetsUnlogged() bool {
+	return r.Bookmark.Generation != 0 && r.table().facts.MeetsUnlogged
+}

@@ -20,6 +20,7 @@ const (
 	ran                        // a statement that may
 	storedNo                   // an INSERT or a MERGE, whose tag has no rows
 	foundNo                    // an UPDATE or a DELETE that could have merged, likewise
+	stored                     // a write whose tag has rows
 	declared                   // a cursor, which may run within the commit
 	twoPhase                   // a command that needs the log, whatever was proved or has committed
 )
@@ -102,7 +103,11 @@ func (c *Commits) noteTag(tag []byte, splits bool) {
 		if c.open |= touched; splits {
 			c.split |= c.open
 		}
-	case "SELECT", "INSERT", "UPDATE", "DELETE", "MERGE", "EXPLAIN", "FETCH", "MOVE", "COPY":
+	case "INSERT", "UPDATE", "DELETE", "MERGE":
+		if c.open |= ran; !bytes.HasSuffix(tag, []byte(" 0")) {
+			c.open |= stored
+		}
+	case "SELECT", "EXPLAIN", "FETCH", "MOVE", "COPY":
 		c.open |= ran
 	case "DECLARE":
 		c.open |= ran | declared
@@ -142,6 +147,9 @@ func (c *Commits) NoteSecured() { c.committed, c.Interrupted = 0, false }
 
 // Any reports whether something has been committed that is yet to be secured.
 func (c *Commits) Any() bool { return c.committed != 0 }
+
+// StoredRows reports whether a tag shows that such a commit has.
+func (c *Commits) StoredRows() bool { return c.committed&stored != 0 }
 
 // MayHaveAny is Any, but also counts what a statement may have committed by itself.
 func (c *Commits) MayHaveAny() bool { return c.committed|c.split != 0 }

@@ -16,6 +16,7 @@ type Bookmark struct {
 	XID         uint64 // the transaction's, if it has written and LSN was read ahead of its commit
 	Horizon     uint64 // otherwise a HorizonOf, or zero
 	Durable     bool   // the transaction has committed, so the primary's own disk has all of that
+	Unlogged    bool   // it may have used a relation that no log covers
 }
 
 const (

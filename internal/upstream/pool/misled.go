@@ -31,6 +31,9 @@ func (p *Pool) TellUpTo(client *Told, b backend.Bookmark) {
 	}
 }
 
+// NoteWrite is that of the upstream.
+func (p *Pool) NoteWrite(b backend.Bookmark) { p.upstream.NoteWrite(b) }
+
 // audience returns what each client was told.
 func (p *Pool) audience() (all []*Told) {
 	p.mu.Lock()

@@ -38,21 +38,11 @@ func (u *Upstream) Check(ctx context.Context, c *backend.Conn) (loaded string, e
 		return "", fmt.Errorf("%s: %w", c.Address, err)
 	}
 	if c.ReadCommitNews(ctx); !u.Config().Standby {
-		u.confirmProgress()
 		_, _ = u.sealRun(ctx, c) // a lost backend fails the next check
 		u.testify(ctx, c)
 		u.listen(ctx, c)
 	}
 	return rows[0][2], nil
-}
-
-// confirmProgress follows the mark, which shows whether the synchronous standby had left before the progress was read.
-func (u *Upstream) confirmProgress() {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if mark := u.LastMark(); !u.still.Load() && (mark == nil || !mark.Standby || !mark.Absent) {
-		u.memory.Confirmed = u.memory.Position
-	}
 }
 
 // takesLogins reports whether the primary lets a login begin, as it does not in a smart shutdown. The login is one that

@@ -156,7 +156,8 @@ func (m Memory) ignores(other, candidate Report) bool {
 
 // weigh returns the evidence that the other hosts leave for a candidate.
 func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, error) {
-	seen, lacks := m.sighting(c.Run), m.isHome(c.Place) && !m.isPrimary(c) && c.Resumed.lacks(m.Confirmed)
+	missing, lacks := m.missing(c)
+	seen, lacks := m.sighting(c.Run), lacks && m.isHome(c.Place) && !m.isPrimary(c)
 	watched := seen.isWatched() && (c.Descends || seen.sharesHistory(c.Timeline, m.Run)) && !lacks
 	var silent []string
 	var ahead, late error
@@ -170,11 +171,11 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 		case c.Witnessed && c.succeeds(last.Place): // a promotion may have left it behind
 		case last.AheadOf == c.Started:
 			ahead = lacksRows(c, r)
-		case r.State == Late && (!watched || m.LSN == 0 || c.Resumed.LSN < m.LSN):
+		case r.State == Late && (!watched || m.Seen == Commit{} || c.Resumed == Resumption{} || c.lacks(m.Seen)):
 			late = fmt.Errorf("%s takes writes, but %s has connect-timeout to answer; wait, or %w", c.Address, r.Address, ErrNeedsOperator)
 		case !r.answers():
 			silent = append(silent, r.Address)
-		case r.State != Writable && m.isAhead(r, c), lacks && m.hasConfirmed(r, m.isAtPrimary(c) || !seen.Standby && c.Timeline == m.Timeline):
+		case r.State != Writable && m.isAhead(r, c), lacks && m.hasCommit(r, missing, m.isAtPrimary(c) || !seen.Standby && c.Timeline == m.Timeline):
 			ahead = lacksRows(c, r)
 		}
 	}
@@ -204,20 +205,36 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 		c.Address, strings.Join(silent, " or "), ErrNeedsOperator)
 }
 
-// isAhead reports whether a server that takes no writes has rows that the candidate lacks, as when that is back with an old or empty disk.
-// A failover that has all commits may leave a standby on the old timeline with a longer log. A restore passes through recovery too.
+// isAhead reports whether a server that takes no writes has rows that the candidate lacks, as when that is back with an old or empty disk,
+// or was promoted a moment behind another standby. Any node may have confirmed them. A restore passes through recovery too.
 func (m Memory) isAhead(r, c Report) bool {
-	if !r.mayBeOf(c.Place) {
+	failover := m.sighting(c.Run).Standby && m.Address != "" && !m.isAtPrimary(c) && r.Timeline != c.Timeline
+	givenUp := m.hasLeftBehind(r)
+	switch {
+	case !r.mayBeOf(c.Place):
 		return r.State == Standby && c.System != m.System
+	case r.succeeds(c.Place):
+		return true
+	case !givenUp && r.Started != m.Started && r.Outcomes.exceed(c.Outcomes): // the node knows which of the primary's own count
+		return true
+	case r.State != Standby || c.LSN == 0:
+		return false
+	case !failover:
+		return r.LSN > c.LSN
 	}
-	failover := m.sighting(c.Run).Standby && m.Address != "" && !m.isAtPrimary(c) && !c.Resumed.lacks(m.Confirmed)
-	return r.succeeds(c.Place) || r.State == Standby && c.LSN != 0 && r.LSN > c.LSN && (!failover || r.Timeline == c.Timeline)
+	// The candidate may have given out the same IDs again, and the standby may have followed it before its timeline shows that.
+	return !givenUp && (r.LSN > c.LSN || !r.Streams || !c.Streams) && r.Replay.outlasts(c.Replay)
 }
 
-// hasConfirmed reports whether a server that takes no writes has the commits that the node has seen. Beside a promoted candidate,
+// outlasts reports whether a standby's log may end a transaction past the end of another's.
+func (r Replay) outlasts(other Replay) bool {
+	return r.Received > max(r.Applied, other.Received) || r.Applied > other.Applied && r.Ended != other.Ended && r.Ended != ""
+}
+
+// hasCommit reports whether a server that takes no writes has one of the primary's. Beside a promoted candidate,
 // a standby's position may be one on the new timeline.
-func (m Memory) hasConfirmed(r Report, unpromoted bool) bool {
-	return r.State == ReadOnly && m.isAtPrimary(r) || r.State == Standby && unpromoted && r.LSN >= m.Confirmed.LSN
+func (m Memory) hasCommit(r Report, c Commit, unpromoted bool) bool {
+	return r.State == ReadOnly && m.isAtPrimary(r) || r.State == Standby && unpromoted && r.LSN > c.After && r.LSN >= c.LSN
 }
 
 func lacksRows(c, other Report) error {

@@ -34,7 +34,7 @@ func parseReport(text string, now time.Time) Report {
 			r.Witnessed, r.Stuck = name == "witnessed", name == "stuck"
 		}
 	}
-	r.Resumed = Resumption{Position: Position{r.LSN, r.LSN}}
+	r.Resumed = Resumption{LSN: r.LSN, XID: r.LSN}
 	return r
 }
 
@@ -144,7 +144,8 @@ func TestChoose(t *testing.T) {
 			}
 			m = handOver(t, choice.Memory)
 			if choice.Evidence != "" {
-				m.Progress = Progress{Position{100, 100}, Position{100, 100}, now}
+				last := Commit{Position: Position{m.Timeline, 100}, Horizon: 100}
+				m.Progress = Progress{Seen: last, Confirmed: last, Alive: now}
 			}
 			if chosen := len(want) == 1; chosen != (choice.Evidence != "") || chosen && m.Address != want || !chosen && !strings.Contains(fmt.Sprint(choice.Objection), want) {
 				t.Errorf("%s: %s: want %s, got %s, as %s", name, call, want, m.Address, cmp.Or(string(choice.Evidence), fmt.Sprint(choice.Objection)))

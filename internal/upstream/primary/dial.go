@@ -105,17 +105,22 @@ func (u *Upstream) refusesAll(ctx context.Context, err error) bool {
 // deputy is a host that takes no writes, and has accepted the proxy's own login in the latest roll call.
 type deputy struct {
 	address string
-	current bool // it has applied all that the node has seen confirmed, and so any change of a role
+	current bool // it has applied all that the node has seen, and so any change of a role
 }
 
 // deputyAmong returns the best, or nil.
 func (m Memory) deputyAmong(answers []answer) (best *deputy) {
 	for _, a := range answers {
 		if (a.State == Standby || a.State == ReadOnly) && m.isHome(a.Place) && (best == nil || !best.current) {
-			best = &deputy{a.Address, m.Confirmed.LSN != 0 && a.replay.lsn >= m.Confirmed.LSN || a.Started == m.Started}
+			best = &deputy{a.Address, m.hasAllSeen(a.Report) || a.Started == m.Started}
 		}
 	}
 	return best
+}
+
+func (m Memory) hasAllSeen(standby Report) bool {
+	at, c := m.applied(standby), m.Seen
+	return c.Horizon != 0 && (at.reaches(c.Position) || at.reaches(Position{c.Timeline, c.floor() + 1}) && standby.Outcomes.of(c.Horizon-1) == committed)
 }
 
 // Deputy returns a host that can judge a login while there is no primary, or "". One that is behind knows only the proxy's own password.

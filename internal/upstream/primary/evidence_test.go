@@ -16,7 +16,7 @@ func TestClientsStayOnlyOnEvidence(t *testing.T) {
 	fed := senders{all: []sender{{"slot_b", 190}}}
 	follower := Sighting{Standby: true, Follows: old.Started}
 	server := func(address string, timeline, lsn uint64, age time.Duration, s seals) answer {
-		return answer{Report: Report{Run: Run{Place{address, "1", timeline}, "new"}, Born: alive.Add(-age), Resumed: Resumption{Position: Position{LSN: lsn}}}, seals: s}
+		return answer{Report: Report{Run: Run{Place{address, "1", timeline}, "new"}, Born: alive.Add(-age), Resumed: Resumption{LSN: lsn}}, seals: s}
 	}
 	crashed := func(s seals) answer { return server("a", 1, 900, -time.Second, s) }
 	promoted := func(lsn uint64) answer { return server("b", 2, lsn, time.Hour, seals{}) }
@@ -85,7 +85,7 @@ func TestClientIsEndedUnlessTheSuccessorHasAllThatItWasTold(t *testing.T) {
 func TestSealAloneKeepsNoClientThatHasDrawn(t *testing.T) {
 	seal := commitSeal{"10", "1000"}
 	h := &history{milestones: []milestone{{lsn: 200, snapshot: "11:11:", before: 8, seal: seal}}}
-	d := h.doubtOf(Progress{}, Sighting{}, answer{Report: Report{Resumed: Resumption{Position: Position{LSN: 100}}}, seals: seals{commits: []commitSeal{seal}, snapshot: "11:11:"}})
+	d := h.doubtOf(Progress{}, Sighting{}, answer{Report: Report{Resumed: Resumption{LSN: 100}}, seals: seals{commits: []commitSeal{seal}, snapshot: "11:11:"}})
 	var told Told
 	if told.UpTo(backend.Bookmark{}, 7); d.Covers(&told) {
 		t.Error("a reader is ended for what an open transaction has logged")

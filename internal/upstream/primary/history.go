@@ -33,6 +33,7 @@ type history struct {
 	of        Run
 	senders   senders   // at the latest check
 	flushed   uint64    // likewise
+	awaits    bool      // commits wait for some standby
 	fileSize  uint64    // wal_segment_size
 	looked    Moment    // when the latest check that was answered began
 	attached  time.Time // when the senders last changed
@@ -53,10 +54,9 @@ type history struct {
 }
 
 // progressSQL also says whether no transaction that has written is still open, as one is that waits for a standby.
-const progressSQL = `SELECT lsn OPERATOR(pg_catalog.-) '0/0', xmax, pg_catalog.age(xmin::pg_catalog.xid) OPERATOR(pg_catalog.=) 0, s,
+const progressSQL = `SELECT lsn OPERATOR(pg_catalog.-) '0/0', ` + backend.StandbySQL + `, pg_catalog.age(xmin::pg_catalog.xid) OPERATOR(pg_catalog.=) 0, s,
 ` + backend.LogEndSQL + ` OPERATOR(pg_catalog.-) '0/0', ` + backend.HorizonSQL + `, pg_catalog.pg_size_bytes(pg_catalog.current_setting('wal_segment_size'))
-FROM pg_catalog.pg_current_wal_flush_lsn() lsn, pg_catalog.pg_current_snapshot() s,
-pg_catalog.pg_snapshot_xmin(s) xmin, pg_catalog.pg_snapshot_xmax(s) xmax`
+FROM pg_catalog.pg_current_wal_flush_lsn() lsn, pg_catalog.pg_current_snapshot() s, pg_catalog.pg_snapshot_xmin(s) xmin`
 
 func (h *history) nextMoment() Moment { return Moment(h.checks.Add(1) + 1) }
 
@@ -77,8 +77,8 @@ func (u *Upstream) TakeDoubts(stillSince Moment) (doubts []Doubt) {
 	defer u.mu.Unlock()
 	h := &u.history
 	if doubts, h.doubts = h.doubts, nil; stillSince != 0 && stillSince < h.excused && len(doubts) > 0 {
-		h.lastDoubt = Doubt{}
-		return nil
+		h.lastDoubt = Doubt{empties: true}
+		return []Doubt{h.lastDoubt}
 	}
 	return doubts
 }
@@ -93,7 +93,7 @@ func (u *Upstream) DoubtSince(b backend.Bookmark) Doubt {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.Generation()-b.Generation+u.history.crashes.Load() > 1 {
-		return Doubt{since: always, drawsSince: always}
+		return Doubt{empties: true, since: always, drawsSince: always}
 	}
 	return u.history.lastDoubt
 }
@@ -129,7 +129,7 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 	case h.of.Started == "", next.Started == h.of.Started && !u.Config().Standby:
 	case u.Config().Standby: // it may be behind what clients have read
 		h.rewinds++
-	case next.Resumed.lacks(p.Position), h.of.succeeds(next.Place):
+	case next.lacks(p.Confirmed), h.of.succeeds(next.Place):
 		rewound = next.mayBeOf(h.of.Place)
 		h.rewinds++
 	case !next.seals.scans.spells(h.of.Started): // otherwise it was shut down, with all that it had
@@ -142,10 +142,11 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 	} else if h.lastDoubt.since != 0 {
 		h.lineage.lose(h.lastDoubt.since, now)
 	}
-	if next.Resumed.lacks(p.Position) || rewound {
-		p.Position = Position{}
+	if p.Alive = time.Now(); rewound {
+		*p = Progress{Alive: p.Alive}
+	} else if next.Started != was {
+		p.giveUp(next.Report)
 	}
-	p.Confirmed, p.Alive = p.Position, time.Now()
 	h.of, h.looked, h.flushed, h.snapshot, h.senders, h.recovered = next.Run, 0, 0, "", senders{}, time.Time{}
 	if h.crashes.Store(0); next.Started != was {
 		end := next.conn.RecoveredTo()
@@ -172,7 +173,7 @@ func (h *history) sharedWith(p Progress, seen Sighting, next answer) Heritage {
 // doubtOf returns which replies may have told of a commit that the next run lacks.
 // Their clients are ended, so whatever proves more of a successor belongs here.
 func (h *history) doubtOf(p Progress, seen Sighting, next answer) Doubt {
-	d := Doubt{since: always, drawsSince: always, shared: h.sharedWith(p, seen, next), commits: next.commits}
+	d := Doubt{empties: true, since: always, drawsSince: always, shared: h.sharedWith(p, seen, next), commits: next.commits}
 	for _, m := range h.milestones {
 		sealed := slices.Contains(next.seals.commits, m.seal)
 		if d.shared.has(m.lsn, m.horizon) || sealed && m.lsn <= next.Resumed.LSN {
@@ -230,15 +231,16 @@ func (h *history) pass(m milestone) {
 	h.milestones = append(h.milestones, m)
 }
 
-// advance takes what a check has read. While writers are at work, only the log up to the check before is sure to be acknowledged.
-func (h *history) advance(kept *Position, now Position, quiet bool) {
-	switch {
-	case quiet:
-		*kept = now
-	case now.XID > kept.XID:
-		*kept = Position{max(kept.LSN, h.flushed), now.XID}
+// place completes a commit that a check has found, by what the check before has seen. That one's commit is given too.
+func (h *history) place(c, last Commit) Commit {
+	switch c.Timeline = h.of.Timeline; {
+	case h.snapshot == "":
+	case int32(uint32(c.Horizon-h.latest().horizon)) > 0: // it had not begun, as the server compares IDs
+		c.After = h.flushed
+	default:
+		c.After = last.After
 	}
-	h.flushed = now.LSN
+	return c
 }
 
 // followHistory is the health check's part.
@@ -264,20 +266,51 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 	}
 	var q questions
 	row := rows[0]
-	now, end, seal := Position{q.number(row[0]), q.number(row[1])}, q.number(row[4]), readCommitSeal(ctx, c)
+	r := reading{
+		milestone: milestone{lsn: q.number(row[4]), horizon: c.Bookmark("", row[5]).Horizon, before: moment, seal: readCommitSeal(ctx, c), snapshot: row[3], quiet: row[2] == "t"},
+		began:     began, senders: senders, awaits: row[1] == "t", flushed: q.number(row[0]), fileSize: q.number(row[6]),
+	}
+	u.mu.Lock()
+	ended := endedBetween(u.history.snapshot, r.snapshot)
+	u.mu.Unlock()
+	if r.commit, err = firstCommit(ctx, c, ended, r.flushed); err != nil || q.err != nil {
+		return cmp.Or(err, q.err)
+	}
 	if len(senders.all) > 0 || len(u.Hosts()) > 1 {
 		u.WantBookmarks()
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if h := &u.history; q.err == nil && c.Generation == u.Generation() && moment > h.latest().before {
-		if senders.pids != h.senders.pids {
-			h.attached = began
-		}
-		u.memory.Alive, h.received, h.senders = began, nil, senders
-		h.advance(&u.memory.Position, now, row[2] == "t" && row[3] != h.snapshot)
-		h.pass(milestone{lsn: end, horizon: c.Bookmark("", row[5]).Horizon, before: moment, seal: seal, snapshot: row[3], quiet: row[2] == "t"})
-		h.snapshot, h.looked, h.fileSize = row[3], moment, q.number(row[6])
+	if c.Generation == u.Generation() && moment > u.history.latest().before {
+		u.takeReading(r)
 	}
-	return q.err
+	return nil
+}
+
+// reading is what a check has found.
+type reading struct {
+	milestone
+	began             time.Time
+	senders           senders
+	awaits            bool
+	flushed, fileSize uint64
+	commit            Commit // the latest since the check before
+}
+
+// takeReading needs u.mu.
+func (u *Upstream) takeReading(r reading) {
+	h, p := &u.history, &u.memory.Progress
+	if r.senders.pids != h.senders.pids {
+		h.attached = r.began
+	}
+	if r.commit != (Commit{}) {
+		p.Seen = h.place(r.commit, p.Seen)
+	}
+	if !u.still.Load() && (!r.awaits || u.leaseSince(h.looked) != nil) {
+		p.vouchFor(p.Seen)
+	}
+	h.pass(r.milestone)
+	p.Alive, h.received, h.senders, h.awaits = r.began, nil, r.senders, r.awaits
+	h.snapshot, h.looked, h.flushed, h.fileSize = r.snapshot, r.before, r.flushed, r.fileSize
+	u.gatherReplies()
 }

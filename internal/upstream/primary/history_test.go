@@ -6,29 +6,30 @@ import (
 )
 
 func TestOnlyLostCommitsAreARewind(t *testing.T) {
-	type check struct {
-		Position
-		quiet bool
-	}
+	seen, flushed, leased := Commit{Position{1, 100}, 60, 10}, Commit{Position{Timeline: 1}, 80, 10}, Commit{Position: Position{1, 100}}
 	for name, c := range map[string]struct {
-		checks  []check
-		resumed Position
-		want    bool
+		commit   Commit
+		timeline uint64
+		resumed  Resumption
+		outcomes Outcomes
+		want     bool
 	}{
-		"a restart":                        {[]check{{Position{100, 10}, true}}, Position{100, 10}, false},
-		"a restore":                        {[]check{{Position{100, 10}, true}}, Position{50, 5}, true},
-		"lost log without a transaction":   {[]check{{Position{100, 10}, true}}, Position{90, 10}, false},
-		"an old checkpoint":                {[]check{{Position{100, 10}, true}}, Position{100, 5}, false},
-		"a server that does not tell":      {[]check{{Position{100, 10}, true}}, Position{}, false},
-		"commits that wait for a standby":  {[]check{{Position{100, 10}, false}, {Position{200, 15}, false}, {Position{300, 15}, false}}, Position{150, 5}, false},
-		"a standby that lags busy writers": {[]check{{Position{100, 10}, false}, {Position{200, 15}, false}, {Position{300, 20}, false}}, Position{150, 5}, true},
+		"a restart":                            {seen, 1, Resumption{100, 10, true}, Outcomes{}, false},
+		"a restore":                            {seen, 1, Resumption{500, 5, true}, Outcomes{}, true},
+		"lost log without a transaction":       {seen, 2, Resumption{90, 10, false}, Outcomes{}, false},
+		"an old checkpoint":                    {seen, 2, Resumption{100, 5, false}, Outcomes{}, false},
+		"a server that does not tell":          {seen, 0, Resumption{}, Outcomes{}, false},
+		"one that withholds outcomes":          {seen, 2, Resumption{90, 5, false}, Outcomes{}, true},
+		"later commits wait for a standby":     {seen, 2, Resumption{90, 5, false}, Outcomes{11, "ca"}, false},
+		"a standby that lags busy writers":     {seen, 2, Resumption{90, 10, false}, Outcomes{11, "ac"}, true},
+		"a log that has grown on a third line": {seen, 3, Resumption{900, 5, false}, Outcomes{9, "c"}, true},
+		"a flush":                              {flushed, 2, Resumption{90, 5, false}, Outcomes{10, "c"}, false},
+		"one without its commit":               {flushed, 2, Resumption{90, 5, false}, Outcomes{10, "a"}, true},
+		"one whose ID is another's":            {flushed, 2, Resumption{70, 12, false}, Outcomes{10, "c"}, true},
+		"a lease":                              {leased, 2, Resumption{90, 5, false}, Outcomes{}, true},
+		"one whose log was not on the disk":    {leased, 1, Resumption{90, 5, false}, Outcomes{}, false},
 	} {
-		var h history
-		var kept Position
-		for _, one := range c.checks {
-			h.advance(&kept, one.Position, one.quiet)
-		}
-		if got := (Resumption{Position: c.resumed}).lacks(kept); got != c.want {
+		if got := (Report{Run: Run{Place: Place{Timeline: c.timeline}}, Resumed: c.resumed, Outcomes: c.outcomes}).lacks(c.commit); got != c.want {
 			t.Errorf("%s: got %t", name, got)
 		}
 	}

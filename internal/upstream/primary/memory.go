@@ -20,13 +20,6 @@ type Memory struct {
 	Others map[string]Sighting // by address
 }
 
-// Progress is how far the health checks have seen the primary get.
-type Progress struct {
-	Position           // a synchronous standby has this much too
-	Confirmed Position // that, as of the last check at which a client could be told of a commit
-	Alive     time.Time
-}
-
 // Sighting is the latest that is known of a host other than the primary.
 type Sighting struct {
 	Run
@@ -81,6 +74,23 @@ func (m Memory) sighting(r Run) Sighting {
 		}
 	}
 	return latest
+}
+
+// applied returns how far a standby has got. Its own timeline shows late, so one that follows the primary is on that one's.
+// It is zero for one that has a history of its own.
+func (m Memory) applied(r Report) Position {
+	switch seen := m.sighting(r.Run); {
+	case m.hasLeftBehind(r):
+		return Position{}
+	case seen.Follows != "" && seen.Follows == m.Started:
+		return Position{m.Timeline, r.Replay.Applied}
+	}
+	return Position{r.Timeline, r.Replay.Applied}
+}
+
+// hasLeftBehind reports whether the primary was taken although it lacked a server's rows.
+func (m Memory) hasLeftBehind(r Report) bool {
+	return m.Started != "" && m.Others[r.Address].AheadOf == m.Started
 }
 
 // isPrimary reports whether the run that was last chosen still takes writes there.
@@ -156,7 +166,7 @@ func (m Memory) observeFollower(r Report, known Sighting, all []Report) Sighting
 	}
 	for _, p := range all {
 		// A standby that is stuck on another branch is neither exactly where the primary is, nor moves along just behind it.
-		keepsPace := r.LSN == p.LSN || m.isPrimary(p) && 0 < known.LSN && known.LSN < r.LSN && m.LSN <= r.LSN && r.LSN <= p.LSN
+		keepsPace := r.LSN == p.LSN || m.isPrimary(p) && 0 < known.LSN && known.LSN < r.LSN && m.Seen.floor() <= r.LSN && r.LSN <= p.LSN
 		switch {
 		case p.State != Writable, r.State != Standby, !r.mayBeOf(p.Place), p.Started == r.Started:
 		case keepsPace && (m.isPrimary(p) || s.Follows == ""):
@@ -176,7 +186,7 @@ func (m Memory) moveTo(next Run) Memory {
 	}
 	m.Left = slices.DeleteFunc(slices.Clone(m.Left), func(system string) bool { return system == next.System })
 	if !next.mayBeOf(m.Place) {
-		m.Left, m.Position, m.Confirmed = append(m.Left, m.System), Position{}, Position{}
+		m.Left, m.Progress = append(m.Left, m.System), Progress{Alive: m.Alive}
 	}
 	m.Run = Run{Place{next.Address, cmp.Or(next.System, m.System), cmp.Or(next.Timeline, m.Timeline)}, next.Started}
 	m.Contested, m.Covers = false, nil

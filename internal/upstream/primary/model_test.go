@@ -33,12 +33,12 @@ type disk struct {
 }
 
 // end makes rows of unlike lengths, so that two branches seldom end at the same place.
-func (d disk) end() Position {
+func (d disk) end() uint64 {
 	lsn := 1
 	for _, row := range d.rows {
 		lsn += 1000 + row*row%997
 	}
-	return Position{uint64(lsn), uint64(lsn)}
+	return uint64(lsn)
 }
 
 type modelServer struct {
@@ -103,11 +103,11 @@ func (w *world) at(address string) *modelServer { return w.servers[slices.Index(
 
 func (w *world) start(s *modelServer) {
 	s.shown, s.lag = 0, []int{1, 1, 30}[w.IntN(3)]
-	s.started, s.born, s.resumed = fmt.Sprint("run ", w.unique()), w.now, Resumption{s.end(), w.IntN(2) == 0}
+	s.started, s.born, s.resumed = fmt.Sprint("run ", w.unique()), w.now, Resumption{s.end(), s.end(), w.IntN(2) == 0}
 }
 
 func (w *world) promote(s *modelServer) {
-	s.standby, s.timeline, s.resumed = false, s.timeline+1, Resumption{Position: s.end()} // with no archive, a number may come twice
+	s.standby, s.timeline, s.resumed = false, s.timeline+1, Resumption{LSN: s.end(), XID: s.end()} // with no archive, a number may come twice
 }
 
 func (w *world) primaryIsUp() bool { return w.primary != nil && w.primary.started != "" }
@@ -219,8 +219,11 @@ func (w *world) ask(n *modelNode, address string) Report {
 	if s.started == "" || n.cut[address] {
 		return r
 	}
-	r.Run, r.State, r.LSN = Run{Place{address, s.system, s.timeline}, s.started}, Standby, s.end().LSN
-	if s.standby && s.shown != 0 {
+	r.Run, r.State, r.LSN = Run{Place{address, s.system, s.timeline}, s.started}, Standby, s.end()
+	if r.Replay = (Replay{s.resumed.LSN, s.resumed.LSN, fmt.Sprint(s.resumed.LSN)}); s.standby {
+		r.Replay = Replay{r.LSN, r.LSN, fmt.Sprint(r.LSN)}
+	}
+	if r.Streams = true; s.standby && s.shown != 0 {
 		r.Timeline = s.shown
 	} else if !s.standby {
 		r.State, r.Answered, r.Born, r.Resumed = Writable, w.now, s.born, s.resumed
@@ -274,7 +277,8 @@ func (w *world) work(n *modelNode) {
 	if s == w.primary && w.IntN(4) == 0 {
 		s.rows = append(slices.Clip(s.rows), w.unique())
 	}
-	n.memory.Progress, n.seen = Progress{s.end(), s.end(), w.now}, s.rows
+	last := Commit{Position: Position{s.timeline, s.end()}, Horizon: s.end()}
+	n.memory.Progress, n.seen = Progress{Seen: last, Confirmed: last, Alive: w.now}, s.rows
 	var reports []Report
 	for _, address := range n.hosts {
 		if address != s.address {
@@ -326,7 +330,7 @@ var brokenRules = map[string]func(*world, *Memory, *Report, *Orders){
 	"silence counts for nothing": func(_ *world, _ *Memory, _ *Report, o *Orders) { o.Fenced = true },
 	"a standby may be ahead": func(_ *world, _ *Memory, r *Report, _ *Orders) {
 		if r.State == Standby {
-			r.LSN = 0
+			r.LSN, r.Replay = 0, Replay{}
 		}
 	},
 	"a standby may be of another cluster": func(_ *world, _ *Memory, r *Report, _ *Orders) {

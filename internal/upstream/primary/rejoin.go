@@ -21,7 +21,7 @@ func (u *Upstream) noteStandbys(reports []Report) {
 	defer u.mu.Unlock()
 	h, m := &u.history, u.memory
 	for _, r := range slices.SortedFunc(slices.Values(reports), func(a, b Report) int { return cmp.Compare(b.LSN, a.LSN) }) {
-		if h.hasFed(m, r) && 0 < m.LSN && m.LSN <= r.LSN {
+		if h.hasFed(m, r) && 0 < m.Seen.floor() && m.Seen.floor() <= r.LSN {
 			h.received = h.received.with(receipt{r.Started, r.Settled, r.LSN, r.Answered}, mostReceipts)
 		}
 	}
@@ -81,9 +81,9 @@ func (r *roll) awaitStandby(next *answer) error {
 	if h.recovered.IsZero() {
 		h.recovered = time.Now()
 	}
-	if r.answers[i].replay.lsn > next.Resumed.LSN {
+	if r.answers[i].Replay.Applied > next.Resumed.LSN {
 		next.vouched = Heritage{had.lsn, had.settled}
-	} else if h.senders.awaited && r.orders.Named == "" && time.Since(h.recovered) < rejoinWait {
+	} else if h.awaits && r.orders.Named == "" && time.Since(h.recovered) < rejoinWait {
 		return errRejoining
 	}
 	return nil

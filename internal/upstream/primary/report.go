@@ -25,22 +25,17 @@ type Run struct {
 	Started string // tells it from all others
 }
 
-// Position is a place in a cluster's history. It is zero if the server does not tell.
-type Position struct {
-	LSN uint64
-	XID uint64 // the first that had not finished
-}
-
-// Resumption is where a server's last recovery ended. If it has had none, its latest checkpoint stands in.
+// Resumption is where a server's last recovery ended. If it has had none, its latest checkpoint stands in. It is zero if the server does not tell.
 type Resumption struct {
-	Position
-	Clean bool // it has had none, so its log may have grown since it was restored or promoted
+	LSN   uint64
+	XID   uint64 // the next at its latest checkpoint, which may be older or newer
+	Clean bool   // it has had none, so its log may have grown since it was restored or promoted
 }
 
-// lacks reports whether the server has lost transactions from before other.
-// The log alone grows without any, and a checkpoint may be older than the end of a recovery.
-func (r Resumption) lacks(other Position) bool {
-	return r != Resumption{} && r.XID < other.XID && (r.Clean || r.LSN < other.LSN)
+// Replay is how far a server has got as a standby. A promotion leaves it as it was. It is zero if the server does not tell.
+type Replay struct {
+	Received, Applied uint64
+	Ended             string // the time of the last commit or rollback that it has applied, if it knows one
 }
 
 // State is what a host is, as far as a login has shown.
@@ -66,6 +61,9 @@ type Report struct {
 	LSN      uint64    // how far its log goes
 	Slot     string    // its primary_slot_name
 	Settled  uint64    // of a Standby: it had replayed the end of every transaction before this one
+	Replay   Replay
+	Outcomes Outcomes
+	Streams  bool // a Standby may be receiving a log, or another server sending its own
 
 	// The rest is of a Writable one.
 	Resumed   Resumption

@@ -107,6 +107,7 @@ func (r *roll) choose(ctx context.Context) Choice {
 	}
 	reports := r.reports()
 	r.u.mu.Lock()
+	r.u.gatherReplies()
 	m, inherited, follows := r.u.memory, r.u.inherited, r.u.appointed != nil
 	for i, a := range r.answers {
 		reports[i].Descends = a.State == Writable && r.u.history.descends(m.Progress, m.sighting(a.Run), a, r.orders.Paused)

@@ -52,7 +52,11 @@ func (u *Upstream) scout(ctx context.Context, address string, nodes int, paused 
 	if u.Generation() == r.generation {
 		m = u.Memory()
 		m.Progress = before
-		u.note(ctx, m.note(r.reports(), paused))
+		m = m.note(r.reports(), paused)
+		u.note(ctx, m)
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.memory.vouchBy(m, other.Report)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 // Without special rights, only a replication slot tells who streams from whom: the primary shows which of its WAL senders
 // has it, and a standby shows its primary_slot_name. A name would not do, since a standby's copy inherits that.
 
-const sendersSQL = `SELECT ` + backend.StandbySQL + `, s.slot_name, s.restart_lsn OPERATOR(pg_catalog.-) '0/0',
+const sendersSQL = `SELECT s.slot_name, s.restart_lsn OPERATOR(pg_catalog.-) '0/0',
 ARRAY(SELECT pid FROM pg_catalog.pg_stat_get_wal_senders())
 FROM (SELECT) one LEFT JOIN pg_catalog.pg_get_replication_slots() s ON s.active AND s.datoid IS NULL`
 
@@ -23,18 +23,17 @@ type sender struct {
 
 // senders is what a check has seen of them.
 type senders struct {
-	awaited bool // commits wait for some standby
-	all     []sender
-	pids    string // of those without a slot too
+	all  []sender
+	pids string // of those without a slot too
 }
 
 // readSenders returns none if the server does not tell. A lost backend fails the next check.
 func readSenders(ctx context.Context, c *backend.Conn) (s senders) {
 	rows, _ := c.QueryIfAllowed(ctx, sendersSQL)
 	for _, row := range rows {
-		if s.awaited, s.pids = row[0] == "t", row[3]; row[1] != "" {
-			flushed, _ := strconv.ParseUint(row[2], 10, 64)
-			s.all = append(s.all, sender{row[1], flushed})
+		if s.pids = row[2]; row[0] != "" {
+			flushed, _ := strconv.ParseUint(row[1], 10, 64)
+			s.all = append(s.all, sender{row[0], flushed})
 		}
 	}
 	return s

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -21,13 +20,14 @@ type Told struct {
 	marked   Moment // when it got that
 	unmarked Moment // by when the node had all else that it has been told since
 	drew     Moment // when it last may have drawn from a sequence, outside a flush
+	unlogged bool   // it has had rows of an unlogged relation, or has stored some
 }
 
 // UpTo takes a reply whose bookmark covers all earlier ones too.
 func (t *Told) UpTo(b backend.Bookmark, now Moment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.bookmark, t.marked, t.unmarked = b, now, 0
+	t.bookmark, t.marked, t.unmarked, t.unlogged = b, now, 0, t.unlogged || b.Unlogged
 }
 
 // AsOf takes a reply that has no bookmark, and the moment by which the node had its contents.
@@ -42,6 +42,13 @@ func (t *Told) Drew(now Moment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.drew = now
+}
+
+// MetUnlogged takes a reply that may be about an unlogged relation.
+func (t *Told) MetUnlogged() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.unlogged = true
 }
 
 // Clear says that the replies so far have told of no commit.
@@ -71,6 +78,7 @@ type Doubt struct {
 	shared     Heritage        // and this
 	commits    map[uint64]bool // and the commits of these transactions
 	inPlace    bool            // or all that was on the primary's disk
+	empties    bool            // it has emptied the unlogged relations, as each recovery does
 }
 
 // Covers reports whether a client may have had such a reply.
@@ -81,7 +89,7 @@ func (d Doubt) Covers(t *Told) bool {
 	if t.drew >= d.drawsSince {
 		since = d.drawsSince
 	}
-	return since != 0 && (t.unmarked >= since || t.marked >= since && !d.has(t.bookmark))
+	return d.empties && t.unlogged || since != 0 && (t.unmarked >= since || t.marked >= since && !d.has(t.bookmark))
 }
 
 func (d Doubt) has(b backend.Bookmark) bool {
@@ -100,16 +108,16 @@ WHERE CASE WHEN x < horizon THEN pg_xact_status(x::text::xid8) = 'committed' END
 // askCommits returns which of the transactions in clients' bookmarks a successor has committed, given how much of the log it shares.
 // Each has written ahead of its bookmark, so a server that has that much gives its ID to no other. After an error there are none.
 func (u *Upstream) askCommits(ctx context.Context, successor *backend.Conn, shared uint64) map[uint64]bool {
-	var xids []string
+	var xids []uint64
 	for _, t := range u.audience() {
 		if b := t.last(); b.XID != 0 && b.LSN <= shared {
-			xids = append(xids, strconv.FormatUint(b.XID, 10))
+			xids = append(xids, b.XID)
 		}
 	}
 	slices.Sort(xids)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), u.Config().ConnectTimeout)
 	defer cancel()
-	rows, _ := successor.Insist(ctx, fmt.Sprintf(committedSQL, strings.Join(slices.Compact(xids), ",")))
+	rows, _ := successor.Insist(ctx, fmt.Sprintf(committedSQL, joinIDs(slices.Compact(xids))))
 	commits := make(map[uint64]bool, len(rows))
 	for _, text := range slices.Concat(rows...) {
 		xid, _ := strconv.ParseUint(text, 10, 64)

@@ -33,7 +33,8 @@ type Upstream struct {
 	candidate  atomic.Pointer[string]       // see Candidate
 	deputy     atomic.Pointer[deputy]       // see Deputy
 	unsealed   atomic.Pointer[sealing]      // the last that has failed
-	posts      sync.Map                     // by address; see lookAt
+	replies    replies
+	posts      sync.Map // by address; see lookAt
 
 	// These are for Config.Standby.
 	trail trail

@@ -28,6 +28,10 @@ FROM pg_control_checkpoint(), pg_control_recovery()`
 	resumedSQL = backend.Alike + `SELECT COALESCE(pg_last_wal_replay_lsn(), checkpoint_lsn) - '0/0',
 (split_part(next_xid, ':', 1)::int8 << 32) + split_part(next_xid, ':', 2)::int8, pg_last_wal_replay_lsn() IS NULL FROM pg_control_checkpoint()`
 
+	replayedSQL = backend.Alike + `SELECT greatest(received, applied) - '0/0', applied - '0/0', extract(epoch FROM pg_last_xact_replay_timestamp())
+FROM pg_last_wal_receive_lsn() received, COALESCE(pg_last_wal_replay_lsn(), '0/0') applied`
+	streamsSQL = backend.Alike + "SELECT CASE WHEN pg_is_in_recovery() THEN (pg_stat_get_wal_receiver()).pid IS NOT NULL ELSE EXISTS (SELECT FROM pg_stat_get_wal_senders()) END"
+
 	settledSQL = backend.Alike + "SELECT CASE WHEN pg_is_in_recovery() THEN pg_snapshot_xmin(pg_current_snapshot()) ELSE '0' END"
 
 	slotSQL  = "SHOW primary_slot_name"
@@ -198,10 +202,18 @@ func (q *questions) readLog(a *answer) {
 		if row := q.ask(settledSQL, 1); row != nil { // first, so that the position covers it
 			a.Settled = q.number(row[0])
 		}
+		a.Outcomes = parseOutcomes(q.ask(outcomesSQL, 2)) // likewise
+	}
+	if row := q.ask(replayedSQL, 3); row != nil {
+		a.Replay = Replay{q.number(row[0]), q.number(row[1]), row[2]}
 	}
 	if row := q.ask(sql, 2); row != nil {
 		a.Timeline, a.LSN = q.number(row[0]), q.number(row[1])
 	}
+	if a.State != Standby { // last, so that they cover the position
+		a.Outcomes = parseOutcomes(q.ask(outcomesSQL, 2))
+	}
+	a.Streams = !slices.Equal(q.ask(streamsSQL, 1), []string{"f"})
 	if row := q.ask(slotSQL, 1); row != nil {
 		a.Slot = row[0]
 	}
@@ -209,17 +221,19 @@ func (q *questions) readLog(a *answer) {
 		return
 	}
 	if row := q.ask(resumedSQL, 3); row != nil {
-		a.Resumed = Resumption{Position{q.number(row[0]), q.number(row[1])}, row[2] == "t"}
+		a.Resumed = Resumption{q.number(row[0]), q.number(row[1]), row[2] == "t"}
 	}
 	if row := q.ask(stuckSQL, 2); row != nil {
 		a.Stuck = row[0] != "" && q.number(row[1]) < uint64(backend.Quorum(row[0]))
 	}
 }
 
-// catchUp reads a's position again. A standby that was asked later may otherwise seem to be ahead.
+// catchUp reads a's position and outcomes again. A standby that was asked later may otherwise seem to be ahead.
 func (a *answer) catchUp(ctx context.Context) {
 	if rows, err := a.conn.Script(ctx, writtenSQL); err == nil && len(rows) == 1 && len(rows[0]) == 2 { // or the first reading counts
 		lsn, _ := strconv.ParseUint(rows[0][1], 10, 64)
 		a.LSN = max(a.LSN, lsn)
 	}
+	rows, _ := a.conn.Script(ctx, "SET LOCAL exit_on_error = off; "+outcomesSQL) // after an error they are not known
+	a.Outcomes = parseOutcomes(slices.Concat(rows...))
 }

@@ -11,7 +11,7 @@ from rig import CONTROL, Query, SynchronousPair, expect, main, until
 
 
 def attempt(site, way, write):
-    pair = SynchronousPair(site, synchronous=not CONTROL)
+    pair = SynchronousPair(site, "--upstream-fenced", synchronous=not CONTROL)  # or the node would not take that standby
     if way == "namesake":
         namesake = pair.primary.backup(standby=True)
         with open(f"{namesake.data}/postgresql.auto.conf", "a") as file:

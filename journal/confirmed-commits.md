@@ -1,0 +1,39 @@
+# What a successor must have
+
+**Problem.** The node inferred what had been confirmed from the log's position and `xmax` at its health checks. Testers showed both errors. It asked too little: the last half second was unknown to it,
+and beside any open writer the last commits stayed unknown for good. It asked too much: a rollback behind a waiting commit made it refuse its synchronous standby.
+
+## Where a commit comes from
+
+| Source | What is kept | Why so |
+|---|---|---|
+| A flush's reply | Its ID, and the log's end ahead of its commit. The last 32, since flushes commit in any order | Exact. A log that ends before that place lacks it, and a longer one has heard of the ID, so its status is this transaction's |
+| A lease's reply | The log's end behind it, until the next check | It has no ID, which would cost a statement in each transaction. The place includes others' commits that still wait, so it counts only with no synchronous standby |
+| A health check | The latest transaction that has committed since the check before, and the log's ends around it | It covers other nodes and direct clients. It is one more query, and only if a transaction has ended |
+
+A visible commit need not have waited: autovacuum commits locally. Counting it would refuse the synchronous standby after any silent partition of a minute.
+So beside such a standby a check's commit counts once a listed standby has been seen with it, or if the node has confirmed a write in the same half second.
+Counting only the node's own commits was rejected on paper: an idle node would take the server that a busy one refuses, and then be its witness.
+
+## Whether a standby is ahead
+
+A node cannot know what other nodes have confirmed, so any commit that a standby has and the candidate lacks bars the candidate. Two tests are needed.
+
+| Test | What it misses |
+|---|---|
+| The outcomes of the latest 1,024 transactions on both | A commit whose ID the candidate has given out and committed again, and an older transaction |
+| The standby's log is longer than the candidate's was, and its last transaction ended at another time, or it has yet to apply that part | It cannot tell the old timeline from the new, which a standby shows late. So it counts only if the standby is past the candidate's present end, or is not streaming from it |
+
+Lengths alone do not do. Both standbys often end in the middle of a record, past the point of the promotion.
+
+**Cost.** An asynchronous failover that loses a confirmed row now always needs `USE` or `upstream-fenced`. Before, the last half second or more went unnoticed.
+A synchronous standby is refused beside an asynchronous one that has got further, though those commits may have been confirmed to nobody, or be rollbacks. No server shows that.
+
+**What is left.** With a synchronous standby that is silent, and an asynchronous one promoted, the node does not know of commits that others made in the last 2 s, or leases in the last half second. Those leases' clients are ended.
+
+## A case that stays
+
+Case: hang-node-upgraded-beside-a-dead-host-vouches-for-no-new-node
+
+A node that has never had a host's answer vouches for no new node. That is so after an upgrade from 0.3.1, a reload that lists a dead host, and a start by `upstream-fenced`.
+Such a node has no evidence that the host has not replaced its primary. If it testified, one node's guess would become all nodes' proof, which is the bug that `Memory.Covers` was added for. One `USE` mends it for all nodes. Not changed.
