@@ -27,13 +27,6 @@ func (st *Statement) LeadingCustoms(v *Verdict, params [][]byte) (made [][]strin
 	return made
 }
 
-// OnlySets reports whether a text of one command only gives settings values that are constants or parameters.
-func (st *Statement) OnlySets() bool {
-	all := newCursor(st.sql, st.dialect)
-	c := all.takeStatement()
-	return c.take("set", "local") || c.take("select") && setConfigs(c, nil) != nil
-}
-
 func customsMadeBy(c cursor) (names []string, ok bool) {
 	switch {
 	case c.takeAny("begin", "start"):

@@ -2,6 +2,8 @@ package sessions
 
 import (
 	"fmt"
+	"maps"
+	"strings"
 	"sync"
 	"testing"
 
@@ -20,11 +22,12 @@ func (s *stage) shared(t *testing.T, outcome string) int {
 	return s.gauge(t, "pgcarpool_session_shared_plans_total", `outcome="`+outcome+`"`)
 }
 
-// Two clients take turns until one has met the other's plan under a guard. Then the next must get all that it would directly.
+// Two clients take turns on one backend. Then the next must get all that it would directly. Each play runs with its functions,
+// which no guard may come near, and again without them, once each client has met the other's plan under a guard.
 func TestGuardedStatementEndsAsDirectly(t *testing.T) {
 	t.Parallel()
 	const (
-		overload = "CREATE FUNCTION f(int) RETURNS text STABLE LANGUAGE plpgsql AS $$BEGIN RETURN 'new'; END$$"
+		overload = "CREATE FUNCTION f(int) RETURNS text STABLE LANGUAGE plpgsql AS $$BEGIN RETURN 'new'; END$$; CREATE FUNCTION sqrt(int) RETURNS int RETURN 7"
 		reads    = "SELECT reads(g) FROM generate_series($1::int - 2, $1) g"
 		writes   = "SELECT writes(g) FROM generate_series($1::int - 2, $1) g"
 		wide     = "SELECT reads(1) || repeat('x', $1) FROM generate_series(1, 3)"
@@ -36,7 +39,11 @@ func TestGuardedStatementEndsAsDirectly(t *testing.T) {
 		asApp    = "Q BEGIN | Q SELECT set_config('role', 'app', true) | B s 1 | E | S | Q COMMIT"
 		locks    = "Q SELECT count(*) FROM pg_locks WHERE relation = 'keyless'::regclass AND database = (SELECT oid FROM pg_database WHERE datname = current_database())"
 	)
-	plays := map[string]struct{ sql, usual, change, messages, beside string }{
+	type play struct {
+		sql, usual, change, messages, beside string
+		guards                               int // in two turns
+	}
+	plays := map[string]play{
 		"rows ahead of an error":         {sql: reads, messages: "B s 13 | Dp | E | S | B s 1 | E | S"},
 		"a failed write runs once":       {sql: writes, messages: "B s 13 | E | S | " + drawn},
 		"an error frees all locks":       {sql: reads, messages: "Q BEGIN | Q TABLE keyless | B s 13 | E | S", beside: locks},
@@ -75,6 +82,20 @@ func TestGuardedStatementEndsAsDirectly(t *testing.T) {
 		"a role that was not taken":      {sql: "SELECT peek() + $1", usual: asApp, messages: "Q BEGIN | P - SELECT set_config('role', 'other', true) | B | E | S | Q SELECT set_config('role', 'app', true) WHERE false | B s 1 | E | S"},
 		"a role that may not look":       {sql: reads, usual: inBlock, change: "REVOKE SELECT ON pg_cast FROM PUBLIC", messages: inBlock},
 	}
+	inline := strings.NewReplacer("reads(g)", "sqrt(1 / (g - 13) + 1) || pg_sleep(g / 1000)::text", "reads(1)", "sqrt(1)", "peek()", "(SELECT sqrt(n) FROM closed.secret)",
+		writes, "INSERT INTO noted (n) SELECT g FROM generate_series($1::int - 2, $1) g RETURNING sqrt(n)").Replace
+	for name, p := range maps.Clone(plays) {
+		if p.sql == writes && p.usual == "" { // a write is guarded only in a block
+			p.usual = inBlock
+		}
+		if p.usual == "" || strings.Contains(p.usual, "B s") {
+			if p.sql != secret {
+				name += " without functions"
+			}
+			p.sql, p.messages, p.guards = inline(p.sql), inline(p.messages), 2
+			plays[name] = p
+		}
+	}
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		pg := script{undisturbed: true}.server(t, install)
 		for name, play := range plays {
@@ -96,18 +117,21 @@ func TestGuardedStatementEndsAsDirectly(t *testing.T) {
 				if play.usual == "" {
 					play.usual = "B s 1 | E | S"
 				}
-				harness.Eventually(t, "guarded turns", func() bool {
+				harness.Eventually(t, "steady turns", func() bool {
 					guarded, sweeps := s.shared(t, "guarded"), s.probes(t, "tripped")
 					for _, p := range []pair{a, b} {
 						both(p, play.usual+" | Q ;") // the last is answered once the backend is free
 					}
-					return s.shared(t, "guarded") == guarded+2 && s.probes(t, "tripped") == sweeps
+					return s.shared(t, "guarded") == guarded+play.guards && s.probes(t, "tripped") == sweeps
 				})
 				if play.change != "" {
 					admin(play.change)
 				}
 				if both(next, play.messages); play.beside != "" {
 					both(b, play.beside)
+				}
+				if play.guards == 0 && s.shared(t, "undone") > 0 {
+					t.Error("a call was sent again")
 				}
 			})
 		}

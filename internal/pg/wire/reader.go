@@ -48,10 +48,10 @@ func NewReader(src io.Reader, size, maxBody int) *Reader {
 func (r *Reader) Meter(hold func(bytes int) error) { r.hold = hold }
 
 // Header waits for the next message's type and body length. It consumes nothing.
-func (r *Reader) Header() (typ byte, bodyLen int, err error) { return r.HeaderAt(0) }
+func (r *Reader) Header() (typ byte, bodyLen int, err error) { return r.headerAt(0) }
 
-// HeaderAt is Header for the message that starts offset bytes into the unread input.
-func (r *Reader) HeaderAt(offset int) (typ byte, bodyLen int, err error) {
+// headerAt is Header for the message that starts offset bytes into the unread input.
+func (r *Reader) headerAt(offset int) (typ byte, bodyLen int, err error) {
 	if err := r.fill(offset + HeaderLen); err != nil {
 		return 0, 0, err
 	}
@@ -78,7 +78,7 @@ func (r *Reader) Peek() (typ byte, body []byte, err error) { return r.PeekAt(0) 
 // PeekAt is Peek for the message that starts offset bytes into the unread
 // input. The caller bounds offset, since all before it stays in memory.
 func (r *Reader) PeekAt(offset int) (typ byte, body []byte, err error) {
-	typ, n, err := r.HeaderAt(offset)
+	typ, n, err := r.headerAt(offset)
 	if err != nil {
 		return 0, nil, err
 	}

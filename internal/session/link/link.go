@@ -55,8 +55,6 @@ type Link struct {
 	Precious     bool // no backend could take its place
 	ForeignNames bool // it has had a custom setting that its client lacks, since the login can open no other
 
-	replay []byte // see opening.go
-
 	StandIn bool   // see the session's gate.go
 	Heard   []byte // notifications that wait for the end of its client's block
 
@@ -76,7 +74,6 @@ type transaction struct {
 	LentNames  []string       // custom ones that the backend may have and its client lacks; see the session's preamble.go
 	Borrowed   *plain.Verdict // what is yet to be vetted; see the session's projections.go
 	Lent       lentWork
-	opening    opening
 	Rechain    string // what opens a chained block again, after a failure
 
 	Statements statements.Work

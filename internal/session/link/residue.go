@@ -137,7 +137,6 @@ func (l *Link) ToShare(text *classify.Summary, u *residue.Use) share.Statement {
 
 // NoteAdjusts records what a statement that has been accounted for may do to settings.
 func (l *Link) NoteAdjusts(summary *classify.Summary, v *plain.Verdict) {
-	l.EndOpening()
 	l.Work.Flight.Resets = l.Work.Flight.Resets || len(v.Defaults) > 0 || environ.SetsName(&v.State)
 	if r := &l.Work.Reach; len(r.Schemas)+len(r.Defaults) > 0 && summary.Has(classify.Commit, classify.Rollback, classify.RollbackTo) {
 		l.Work.Unwound = true

@@ -11,17 +11,15 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 )
 
-// A client's statement may be tried beside a guard: messages of the node's own that fail if its replies must not count. Those replies
-// stay unread until the guard has passed. Otherwise the statement is rolled back, and the same messages are sent again without the guard.
-// So the session sees only one run. A transaction's first statement is undone with that transaction, and any later one needs a savepoint.
+// A client's Bind may be tried ahead of a guard: messages of the node's own that fail if it must not count, so that the server skips its
+// Execute. The Bind is then rolled back, and the same messages are sent again without the guard. The session sees only the last replies.
+// A lone statement is undone with its transaction. In a block it needs a savepoint, which is released ahead of the Execute.
 
-// Trial describes such a run. Its messages are the next that are queued, and its guard is those of them with Op.Guards.
+// Trial describes such a try. Its messages are the next that are queued, and its guard is those of them with Op.Guards.
 type Trial struct {
-	Saved      bool   // lease.Save has just been queued, and the guard ends in lease.Release
-	Reopen     func() // queues what opens the client's block again, if this is its first statement
-	Doubted    bool   // the statement's own error need not count either
-	Repeatable bool   // it stores nothing, so that it may also be sent again after it has succeeded
-	Judge      Judge
+	Saved   bool // lease.Save has just been queued, and the guard ends in lease.Release
+	Doubted bool // the Bind's own error need not count either
+	Judge   Judge
 }
 
 // Judge decides on a trial that has gone wrong.
@@ -29,14 +27,9 @@ type Judge interface {
 	// Review runs on a backend on which the trial has been rolled back, and reports whether the statement's own error stands.
 	// If there is none, or it does not, Review must make the statement fit to run without its guard.
 	Review(failed bool) (stands bool, err error)
-	// TooWide is told that the replies could not be held.
-	TooWide()
-	// Handle takes one that has been read already.
+	// Handle takes a reply that has been read already.
 	Handle(typ byte, body []byte) error
 }
-
-// maxHeld bounds the replies that wait for a guard. A backend keeps a buffer of this size anyway.
-const maxHeld = 1 << 20
 
 type trial struct {
 	Trial
@@ -88,10 +81,6 @@ func (l *Line) awaitTrial() error {
 		}
 	}
 	for at := 0; guards > 0; {
-		_, length, err := l.Conn.R.HeaderAt(at)
-		if err == nil && at+length > maxHeld {
-			return l.overflow()
-		}
 		typ, body, err := l.Conn.R.PeekAt(at)
 		switch at += wire.HeaderLen + len(body); {
 		case err != nil:
@@ -110,31 +99,17 @@ func (l *Line) awaitTrial() error {
 	return nil
 }
 
-// overflow lets the replies go if the statement may store something. Should its guard then fail, so does the request.
-func (l *Line) overflow() error {
-	l.trial.Judge.TooWide()
-	if l.trial.Repeatable {
-		return l.tryAgain(nil, len(l.Ops.Pending()), 0)
-	}
-	for i := range l.Ops.Pending() {
-		if o := &l.Ops.Pending()[i]; o.Guards {
-			o.Reason = wire.Errorf("40001", "a definition has changed while this statement ran")
-		}
-	}
-	return nil
-}
-
 // comesOfWaiting reports whether an error says nothing of the plan that has met it.
 func comesOfWaiting(e *wire.Error) bool {
 	return e.Code == wire.CodeLockTimeout || slices.Contains([]string{"40", "53", "57", "58"}, e.Class())
 }
 
-// tryAgain takes the error for the op at an index, which ends so far into the unread replies. It is nil if there is none.
+// tryAgain takes the error for the op at an index, which ends so far into the unread replies.
 func (l *Line) tryAgain(e *wire.Error, index, end int) error {
 	t, ops := l.trial, l.Ops.Pending()
-	own := e != nil && !ops[index].Guards
-	stands := e != nil && (comesOfWaiting(e) || own && !t.Doubted)
-	if e != nil && e.Fatal() || stands && !t.Saved {
+	own := !ops[index].Guards
+	stands := comesOfWaiting(e) || own && !t.Doubted
+	if e.Fatal() || stands && !t.Saved {
 		return nil
 	}
 	held := slices.Clone(l.Conn.R.Buffered()[:end])
@@ -217,29 +192,18 @@ func (l *Line) review(failed, stands, own bool) (_ bool, err error) {
 	waiting, t := l.Ops, &l.trial
 	l.Ops = pipeline.Queue[Op]{}
 	defer func() { l.Ops = waiting }()
-	insist := func(queue func()) {
+	run := func(statements ...string) {
 		_, err := l.Ask(Query{Verbatim: true, Insist: true, Queue: func() {
 			l.Close(wire.KindPortal, OwnName, Asked()) // which a failure may have left
-			queue()
+			for _, sql := range statements {
+				l.Run(sql + " " + lease.GuardSavepoint)
+			}
 		}})
 		if err != nil {
 			_ = l.Lose(err)
 		}
 	}
-	run := func(statements ...string) {
-		insist(func() {
-			for _, sql := range statements {
-				l.Run(sql + " " + lease.GuardSavepoint)
-			}
-		})
-	}
 	switch {
-	case t.Reopen != nil: // the savepoint keeps a failure of the review from the client's block
-		insist(func() {
-			l.Run("ROLLBACK")
-			t.Reopen()
-			l.Run(lease.Save.SQL)
-		})
 	case failed:
 		run("ROLLBACK TO")
 	case t.Saved:
@@ -254,7 +218,7 @@ func (l *Line) review(failed, stands, own bool) (_ bool, err error) {
 			l.Drop(parse.Name)
 		}
 	})
-	if t.Saved || t.Reopen != nil {
+	if t.Saved {
 		run("ROLLBACK TO", "RELEASE")
 	} else {
 		run()

@@ -79,12 +79,11 @@ func secondString(body []byte) []byte {
 }
 
 // RunsAndEnds reports whether all that follows the Bind of a portal has arrived, and only describes, executes and closes that before its Sync.
-// limited says that the Execute has a row limit.
-func (u Unread) RunsAndEnds(portal []byte) (ends, limited bool) {
+func (u Unread) RunsAndEnds(portal []byte) bool {
 	const most = 512 // bytes
 	e := Measure(u, 0, false)
 	if e.End == 0 || e.End > most || e.Partial || e.Continues || u.Starts(wire.MsgParse) || u.Starts(wire.MsgBind) {
-		return false, false
+		return false
 	}
 	var execute wire.Execute
 	executes := false
@@ -93,16 +92,16 @@ func (u Unread) RunsAndEnds(portal []byte) (ends, limited bool) {
 		case wire.MsgExecute:
 			executes = execute.Decode(body) == nil && bytes.Equal(execute.Portal, portal)
 		case wire.MsgSync:
-			return executes, execute.MaxRows > 0
+			return executes
 		case wire.MsgDescribe, wire.MsgClose:
 			if len(body) == 0 || body[0] != wire.KindPortal {
-				return false, false
+				return false
 			}
 		default:
-			return false, false
+			return false
 		}
 	}
-	return false, false
+	return false
 }
 
 // EndsAfter takes the type of a Parse or a Bind that has just been read. It reports whether the rest of that request has arrived and

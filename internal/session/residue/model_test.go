@@ -170,7 +170,7 @@ func (w *world) transact(c *client, names []string) {
 		}
 		w.backend.NoteCode(&u, tx.styled)
 		if u.NoteCalls(); u.May.Has(plain.RunsCode) {
-			w.backend.NotePlans(&u, true, "")
+			w.backend.NotePlans(&u, true)
 		}
 		w.run(tx, name)
 		kinds, tx.styled = kinds|u.May, tx.styled || u.May.Has(plain.KeepsStyle)

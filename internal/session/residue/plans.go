@@ -11,7 +11,7 @@ import (
 
 // A backend keeps the plans of its functions from one lease to the next. A plan holds what its maker's settings and role
 // made of a text, and the tables that its names stood for then. The server does not plan anew when a namesake comes to hide one,
-// which it may do in the middle of a call. So a plan serves another client than its maker only ahead of a look: see package share.
+// which it may do in the middle of a call. So a plan serves another client than its maker only in a convoy, which a look follows.
 
 // plans is what is known of those of a backend's functions.
 type plans struct {
@@ -19,8 +19,7 @@ type plans struct {
 	since   plain.Moment // when the first was made; zero if there is none
 	used    plain.Moment // when code last ran
 	makers  users
-	offered bool   // a look covers all that they hold
-	role    string // the local one under which they were all made, if they are offered
+	offered bool // convoys have made them all, so a look covers all that they hold
 }
 
 const (
@@ -83,9 +82,9 @@ func (b *Backend) HasPlans() bool { return b.plans.since != 0 }
 // HasOthersPlans reports whether any may be another client's than that of the lease.
 func (b *Backend) HasOthersPlans() bool { return b.plans.makers == several }
 
-// OfferedSince returns when the oldest was made, or zero unless they are offered to a local role, or to none.
-func (b *Backend) OfferedSince(role string) plain.Moment {
-	if !b.plans.offered || b.plans.role != role {
+// OfferedSince returns when the oldest was made, or zero unless they are offered.
+func (b *Backend) OfferedSince() plain.Moment {
+	if !b.plans.offered {
 		return 0
 	}
 	return b.plans.since
@@ -98,13 +97,13 @@ func (u *Use) NoteCalls() {
 	}
 }
 
-// NotePlans takes one that may make plans, under a local role or none. It reports whether they are the backend's first.
-func (b *Backend) NotePlans(u *Use, offered bool, role string) (first bool) {
+// NotePlans takes one that may make plans. It reports whether they are the backend's first.
+func (b *Backend) NotePlans(u *Use, offered bool) (first bool) {
 	p := &b.plans
 	if first = p.since == 0; first {
-		*p = plans{profile: u.Profile, since: u.Now, makers: users(u.Client.ID), offered: true, role: role}
+		*p = plans{profile: u.Profile, since: u.Now, makers: users(u.Client.ID), offered: true}
 	}
-	p.used, p.offered = u.Now, p.offered && offered && role == p.role
+	p.used, p.offered = u.Now, p.offered && offered
 	return first
 }
 

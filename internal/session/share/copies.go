@@ -69,10 +69,10 @@ func (s *Sharer) borrows(k *residue.Copy, st *prepared.Statement) bool {
 		s.renew(k, st, false)
 		return true
 	}
-	if !s.mayArm(BehindBind, k.At) {
+	if !s.mayArm(k.At) {
 		return false
 	}
-	s.arm(BehindBind, k.At)
+	s.arm(k.At)
 	st.Kept = s.Serials.Add(1) // once that has passed, it is as good as a new one
 	k.Serial = st.Kept
 	return true
@@ -99,7 +99,7 @@ func (s *Sharer) renew(k *residue.Copy, st *prepared.Statement, starred bool) {
 	now := plain.Now()
 	st.Kept = s.Serials.Add(1)
 	*k = residue.Copy{Key: k.Key, Name: k.Name, Serial: st.Kept, Starred: starred, Profile: s.step.profile, At: now, Used: now}
-	if s.step.copy = k; (!starred || s.step.held.Code) && s.mayOffer(st) { // a guard for code covers row types
+	if s.step.copy = k; !starred && s.mayOffer(st) {
 		if k.Desc = st.Desc; !s.isBare(st) {
 			s.learnTypes()
 		}

@@ -17,29 +17,27 @@ const (
 	unguardedFor = plain.Moment(time.Minute)
 )
 
-// mayArm reports whether a guard in some place could confirm a plan of that age.
-func (s *Sharer) mayArm(at Room, made plain.Moment) bool {
-	return s.step.room >= at && made > s.Check.KnownSince(s.step.held) && plain.Now() > s.restUntil
+// mayArm reports whether a guard could confirm a plan of that age.
+func (s *Sharer) mayArm(made plain.Moment) bool {
+	return s.step.room && made > s.Check.KnownSince(s.step.held) && plain.Now() > s.restUntil
 }
 
-func (s *Sharer) arm(at Room, made plain.Moment) {
+func (s *Sharer) arm(made plain.Moment) {
 	p := &s.step
-	p.guard, p.made = max(p.guard, at), min(cmp.Or(p.made, made), made)
+	p.guarded, p.made = true, min(cmp.Or(p.made, made), made)
 }
 
 // confirmsRole reports whether the statement's role is sure to be the one that the node thinks. It may add a look for that.
 func (s *Sharer) confirmsRole() bool {
 	p := &s.step
-	if p.scope.role != "" && p.room != NoRoom {
-		p.guard = max(p.guard, BehindBind)
-	}
-	return p.scope.role == "" || p.room != NoRoom
+	p.guarded = p.guarded || p.scope.role != "" && p.room
+	return p.scope.role == "" || p.room
 }
 
 // learnTypes adds a look, if there has been none that a later one could compare its own with.
 func (s *Sharer) learnTypes() {
-	if p := &s.step; p.room != NoRoom && s.Check.KnownSince(p.held) == plain.Never {
-		p.guard = max(p.guard, BehindBind)
+	if p := &s.step; p.room && s.Check.KnownSince(p.held) == plain.Never {
+		p.guarded = true
 	}
 }
 
@@ -49,33 +47,23 @@ func (s *Sharer) BeforeBind() (undone func()) {
 	if k := p.copy; k != nil {
 		undone = func() { k.Serial = 0 }
 	}
-	if p.guard == NoRoom {
+	if !p.guarded {
 		return undone
 	}
 	if p.made != 0 {
 		s.Counters.Guarded.Inc()
 	}
-	saved := s.needsSavepoint()
+	saved := s.inBlock()
 	if saved {
 		s.run(lease.Save, relay.Hidden())
 	}
-	s.Line.Try(relay.Trial{Saved: saved, Reopen: p.reopen, Doubted: p.made != 0, Repeatable: !p.verdict.Kinds.Has(lasting), Judge: judge{s}})
+	s.Line.Try(relay.Trial{Saved: saved, Doubted: p.made != 0, Judge: judge{s}})
 	return undone
 }
 
 // AfterBind comes just behind it.
 func (s *Sharer) AfterBind() {
-	if p := &s.step; p.guard == BehindBind {
-		s.queueGuard()
-	} else {
-		p.behind = p.guard == BehindExecute
-	}
-}
-
-// AfterExecute comes just behind each Execute of the client's.
-func (s *Sharer) AfterExecute() {
-	if s.step.behind {
-		s.step.behind = false
+	if s.step.guarded {
 		s.queueGuard()
 	}
 }
@@ -83,7 +71,7 @@ func (s *Sharer) AfterExecute() {
 func (s *Sharer) queueGuard() {
 	look := lease.Look{Held: s.step.held, Role: s.step.scope.role, Guards: s.step.made != 0}
 	s.queueLook(look, relay.Op{Hidden: true, Guards: true, Undone: s.doubt})
-	if s.needsSavepoint() {
+	if s.inBlock() {
 		s.run(lease.Release, relay.Op{Hidden: true, Guards: true})
 	}
 }
@@ -119,8 +107,6 @@ type judge struct{ *Sharer }
 
 func (j judge) Handle(typ byte, body []byte) error { return j.Client.Handle(typ, body) }
 
-func (j judge) TooWide() { j.Client.NoteWide() }
-
 func (j judge) Review(failed bool) (stands bool, err error) {
 	l, p := j.Line, &j.step
 	_, err = l.Ask(relay.Query{Verbatim: true, Once: true, Queue: func() { j.queueLook(lease.Look{Held: p.held, Role: p.scope.role}, relay.Asked()) }})
@@ -140,6 +126,6 @@ func (j judge) Review(failed bool) (stands bool, err error) {
 		}
 		l.Run(lease.ForgetPlans.SQL)
 	}})
-	j.Residue.DoubtPlans() // those of the second run are not followed
+	j.Residue.DoubtPlans() // those of the second try are not followed
 	return false, err
 }

@@ -1,11 +1,11 @@
-"""A call in a block fails on another client's plan just after DDL, so it is rolled back to a savepoint and sent again. Its error's context then has a further line.
+"""A call in a block fails just after DDL, on a backend where other clients have run it. It was rolled back to a savepoint and sent again,
+and its error's context then had a further line.
 
-The server takes the expression that failed to be still in use, and computes it another way. Control: there is no DDL.
+Control: there is no DDL.
+Found by a model comparing errors with a direct connection's.
 """
 
-from rig import CONTROL, SYNC, Bind, Execute, Parse, main, same, until
-
-GUARDED = 'pgcarpool_session_shared_plans_total{outcome="guarded"'
+from rig import CONTROL, SYNC, Bind, Execute, Parse, main, same
 
 
 def use(client, n):
@@ -25,12 +25,8 @@ def case(site):
     direct, last, *others = server.wire(), node.wire(), node.wire(), node.wire()
     for client in direct, last, *others:
         client.send(Parse("SELECT share(g) FROM generate_series($1::int, $1) g", "s"), SYNC).read()
-
-    def share_a_plan():
-        before = node.count(GUARDED)
-        return all(use(c, 1).ok and c.query(";").ok for c in others) and node.count(GUARDED) >= before + 2
-
-    assert until(share_a_plan, 60)
+    for client in others * 8:
+        assert use(client, 1).ok and client.query(";").ok
     server.sql("SELECT" if CONTROL else "CREATE FUNCTION other() RETURNS int RETURN 1")
     same(context(direct), context(last), "the error's context")
 
