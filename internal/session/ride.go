@@ -1,12 +1,17 @@
 package session
 
 import (
+	"slices"
+
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/convoy"
+	"github.com/pgcarpool/pgcarpool/internal/session/convoy/form"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
+	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/request"
+	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 )
 
 // mayRide reports whether a request that begins with st may be one of reads, which mean the same in a convoy.
@@ -79,4 +84,34 @@ func (s *session) appendRead(r *request.Request, st *prepared.Statement, answer 
 		s.out = wire.AppendRowDescription(s.out, answer.Description.Fields, nil)
 	}
 	s.out, r.Returned = append(s.out, answer.Replies...), r.Runs()
+}
+
+// rerunVerdicts returns those on the reads that the current request has run unconfirmed.
+func (s *session) rerunVerdicts() (verdicts []*plain.Verdict) {
+	for _, claim := range s.rider.Rerun().Claims {
+		verdicts = append(verdicts, s.prove(claim, nil))
+	}
+	return verdicts
+}
+
+// lookUpRerun reads their definitions again, while the backend is idle. It fails only if that is lost.
+func (s *session) lookUpRerun() error {
+	if _, _ = s.catalog.Refresh(s.askCatalog, s.rider.Rerun().Since, s.rerunVerdicts()); s.link.Broken != nil {
+		return relay.ErrLost
+	}
+	return nil
+}
+
+// refusesRerun fails the request, unless those reads are now shown to have left nothing.
+func (s *session) refusesRerun() bool {
+	doubted := func(v *plain.Verdict) bool { return v.Verified() <= s.rider.Rerun().Since || form.TraceOf(v) != "" }
+	switch {
+	case !slices.ContainsFunc(s.rerunVerdicts(), doubted):
+		return false
+	case s.signals.Cancelled():
+		s.link.Fail(sqlerr.Cancelled())
+	default:
+		s.link.Fail(wire.Errorf("40001", "this read was rolled back, and pgcarpool cannot run it again, since a definition may have changed while it ran"))
+	}
+	return true
 }

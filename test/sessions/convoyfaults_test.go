@@ -22,22 +22,27 @@ type heldRead struct {
 }
 
 func holdRead(t *testing.T, pg *harness.Postgres, args ...string) heldRead {
+	return holdReadOf(t, pg, ";", "id", args...)
+}
+
+// holdReadOf takes what to define first, and the column to read.
+func holdReadOf(t *testing.T, pg *harness.Postgres, schema, column string, args ...string) heldRead {
 	createRoles(t, pg)
 	link, err := faultlink.Start(pg.Addr)
 	harness.Must(t, err)
 	t.Cleanup(link.Close)
-	db := pg.NewDatabase(t, items, "GRANT SELECT ON item TO app")
+	db := pg.NewDatabase(t, items, "GRANT SELECT ON item TO app", schema)
 	s := &stage{proxy: harness.StartProxy(t, db.Via(link.Addr()).URL(), append(args, allRide)...), behind: db.As("app", "")}
 	s.proxied = s.behind.Via(s.proxy.Addr)
 	c := s.proxied.Dial(t)
 	harness.Eventually(t, "a read to be merged", func() bool {
-		c.MustQuery(t, "SELECT id FROM item WHERE id = 1")
+		c.MustQuery(t, "SELECT "+column+" FROM item WHERE id = 1")
 		return s.reads(t, "merged") > 0
 	})
 	held, release := holdMessage(t, link, func(m faultlink.Message) bool {
 		return m.Is(faultlink.ToServer, 'B') && bytes.Contains(m.Body, []byte("\x00\x03277"))
 	})
-	harness.Must(t, c.Send(harness.Query("SELECT id FROM item WHERE id = 277")))
+	harness.Must(t, c.Send(harness.Query("SELECT "+column+" FROM item WHERE id = 277")))
 	harness.Eventually(t, "the convoy to leave", held)
 	return heldRead{s, c, link, release}
 }

@@ -82,15 +82,18 @@ func TestGuardedStatementEndsAsDirectly(t *testing.T) {
 		"a role that was not taken":      {sql: "SELECT peek() + $1", usual: asApp, messages: "Q BEGIN | P - SELECT set_config('role', 'other', true) | B | E | S | Q SELECT set_config('role', 'app', true) WHERE false | B s 1 | E | S"},
 		"a role that may not look":       {sql: reads, usual: inBlock, change: "REVOKE SELECT ON pg_cast FROM PUBLIC", messages: inBlock},
 	}
-	inline := strings.NewReplacer("reads(g)", "sqrt(1 / (g - 13) + 1) || pg_sleep(g / 1000)::text", "reads(1)", "sqrt(1)", "peek()", "(SELECT sqrt(n) FROM closed.secret)",
+	inline := strings.NewReplacer("reads(g)", "sqrt(1 / (g - 13) + 1) || pg_sleep(g / 1000)::text", "reads(1)", "sqrt(1)",
 		writes, "INSERT INTO noted (n) SELECT g FROM generate_series($1::int - 2, $1) g RETURNING sqrt(n)").Replace
 	for name, p := range maps.Clone(plays) {
 		if p.sql == writes && p.usual == "" { // a write is guarded only in a block
 			p.usual = inBlock
 		}
-		if p.usual == "" || strings.Contains(p.usual, "B s") {
+		if p.usual == "" || p.usual != asApp && strings.Contains(p.usual, "B s") {
 			if p.sql != secret {
 				name += " without functions"
+			}
+			if p.change == overload { // a direct session would keep the plan of its Parse
+				p.change += "; CREATE SCHEMA passing"
 			}
 			p.sql, p.messages, p.guards = inline(p.sql), inline(p.messages), 2
 			plays[name] = p

@@ -1,8 +1,8 @@
 // Package convoy merges reads. A convoy is many clients' proved reads in one read-only transaction, sent in one write:
 //
-//	BEGIN READ ONLY, its limits, a Bind and an Execute for each read, ROLLBACK, the check, the look, Sync
+//	BEGIN READ ONLY, its limits, a guard, a Bind and an Execute for each read, ROLLBACK, the check, the look, Sync
 //
-// A read stores nothing, so it may always be taken back and run again, even once it is sent. The rules are:
+// A read leaves nothing, so it may be taken back and run again, even once it is sent, if it is sure to have been such a read (Rerun). The rules are:
 //
 //  1. Nothing rides that could show or change its transaction (package form).
 //  2. No client gets a convoy's error or notice. That read passes through, and those behind it ride again.

@@ -129,8 +129,16 @@ func (f *Form) Judge(v *plain.Verdict) *Proof {
 	return p
 }
 
-// obstacleIn is a whitelist.
 func obstacleIn(v *plain.Verdict) string {
+	trace := TraceOf(v)
+	if trace == "" && v.Kinds.Has(plain.RunsCode) && (!v.Held().Covered || !v.Held().Undoable) {
+		return "it runs a function that raises notices, or whose plans cannot be shared"
+	}
+	return trace
+}
+
+// TraceOf says why a read may show its transaction, or leave something that no rollback undoes. It is a whitelist.
+func TraceOf(v *plain.Verdict) string {
 	switch {
 	case v.Level == plain.Owner:
 		return v.Cause.String()
@@ -140,8 +148,6 @@ func obstacleIn(v *plain.Verdict) string {
 		return "it reaches " + v.Solitary + ", which may show or change its transaction"
 	case v.Level != plain.Plain || v.Kinds&^(plain.RunsCode|plain.ShowsCustom) != 0 || len(v.Locals)+len(v.Roles)+len(v.Schemas)+len(v.Rights) > 0:
 		return "it may use or leave something of its session's own"
-	case v.Kinds.Has(plain.RunsCode) && (!v.Held().Covered || !v.Held().Undoable):
-		return "it runs a function that raises notices, or whose plans cannot be shared"
 	}
 	return ""
 }

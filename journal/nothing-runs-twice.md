@@ -1,0 +1,38 @@
+# Nothing that has executed is sent again
+
+**The problem.** A call could run on another client's plans, with a guard behind its Execute. If that failed, the node rolled the call back and sent it again, in a block under a savepoint of its own.
+Ten cases showed what a rollback leaves: a logical message, `lastval`, a cursor's place, a custom setting's name, a later `now()`, a new `statement_timeout`. The savepoint itself undid `SET TRANSACTION READ ONLY`.
+An `ANALYZE` of any table failed the guard. Each case could have been added to a list of what is not undoable, and the next would have been missing.
+
+## Options
+
+CPU of the server for one call that passes through, in µs, from a trial with 200 clients on four busy cores. Runs of one build differ by up to a third.
+
+| | Call | Outcome |
+|---|---|---|
+| As it was | 203 | |
+| Guard between Bind and Execute, and still share functions' plans | 196 | **Unsound.** A function finds its names as it reaches them, maybe after a long wait for a lock. No test noticed, until `wrong-call-that-waits-inside-its-function-keeps-anothers-plan` was written |
+| Keep the old guard for pure reads only | 343 | The call writes, so nothing is gained, and fewer cases were fixed |
+| **Guard between Bind and Execute, and drop others' plans ahead of any code** | 343 | Chosen. Five other loads showed no change |
+
+## What is left of the guard
+
+It confirms a shared statement, or that a statement still runs none of the plans that convoys have left. Only a Bind is sent again, and the savepoint is released ahead of the Execute. There is no guard:
+
+- for a statement that runs functions, since its Bind may compute constants with them;
+- for a write outside a block, since the second try has a later `now()`. The trial gave 40001 there after 100 ms, which refused valid work;
+- outside a block behind a Parse in the same request, whose locks the rollback would free;
+- behind a simple query in a pipeline, where 18 reports a block that takes no savepoint.
+
+Each of those gets a statement of its own, unless it is bare. The reopening of blocks, the holding of replies and the conversion of calls to the extended protocol are gone.
+
+## Convoys
+
+A convoy must be able to run a read again: one that fails, is wide or slow, or was behind such a one. That is harmless only while the read's proof holds, and the check shows that only afterwards.
+
+- **A read that has run without a passed check is proved again**, by definitions verified since. That is one rule for a refuted check, a lost backend and a rider that stopped waiting.
+  The next convoy does it, or the session once it has a backend of its own, so an outage of the server costs nothing extra. If the read may have left something, or the catalog cannot be read, it gets 40001.
+- By itself that gave 40001 for any migration that made a busy read impure, however long before. So **a convoy looks before its first read**. A guard at its head makes the server skip all reads, at no further round trip.
+  Its failure is an error in the server's log, so for a second after any change the look has a round trip of its own, and cannot fail.
+
+What remains: a change that commits while the convoy runs gives 40001. A read that its rider has given up may still run later, and so meet a change that comes after the second proof. A definition that comes and goes between the two proofs is not seen.
