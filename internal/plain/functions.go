@@ -1,6 +1,11 @@
 package plain
 
-import "iter"
+import (
+	"iter"
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+)
 
 // FunctionName stands for all overloads.
 type FunctionName struct{ schema, name string }
@@ -16,4 +21,10 @@ func (v *Verdict) Functions() iter.Seq[FunctionName] {
 			}
 		}
 	}
+}
+
+// MayFold reports whether one of those is marked IMMUTABLE, so that a plan may hold its result, true as that mark may be or not.
+func (v *Verdict) MayFold() bool {
+	folds := func(f *function) bool { return !f.BuiltIn && f.Language != "c" && f.Volatility == catalog.Immutable }
+	return slices.ContainsFunc(v.objects, func(o *object) bool { return slices.ContainsFunc(o.functions, folds) })
 }

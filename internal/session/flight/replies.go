@@ -5,7 +5,6 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
-	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/signal"
 )
@@ -71,7 +70,7 @@ func (r *Request) AppendError(out []byte, o *relay.Op, e *wire.Error, body []byt
 	if r.Lone == LoneQuery && !inResult { // and describes no rows of an insert if it has none
 		out = Trim(out, wire.MsgRowDescription)
 	}
-	if o.Reason != nil && (e.Code == "26000" || o.Guards && e.Code == lease.CodeUnsteady) {
+	if o.Reason != nil && e.Code == "26000" {
 		return o.Reason.Append(out)
 	} else if o.Stmt != nil && o.Stmt.Signal != nil && e.Code == signal.CodeRefused {
 		return signal.Denied().Append(out)

@@ -24,9 +24,9 @@ func (q *Queue) BoundNotices() error {
 	return flushFirst(q.Pending, q.Client, q.Request.Noticed)
 }
 
-// Error adds one as the client's own text would have got it. query is that of the last simple Query.
+// Error adds one as the client's own text would have got it. query is valid only while its request is a simple Query.
 func (q *Queue) Error(o *relay.Op, e *wire.Error, body, query []byte) {
-	*q.Pending = q.Request.AppendError(*q.Pending, o, e, body, q.failsInResult(e, query))
+	*q.Pending = q.Request.AppendError(*q.Pending, o, e, body, q.Request.Converted() && q.failsInResult(e, query))
 }
 
 // failsInResult reports whether an insert has run, and its result has a character that its client's encoding lacks.

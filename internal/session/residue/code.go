@@ -26,7 +26,7 @@ type Code struct {
 }
 
 // users is the one client for which a backend has done something, or else nobody or several.
-type users uint32
+type users uint64
 
 const nobody, several users = 0, 1 // no client has these IDs
 

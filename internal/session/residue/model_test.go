@@ -42,7 +42,7 @@ var (
 
 // process is what a server's process has compiled, each with the client for which it did.
 type process struct {
-	inlinedBy, timedBy, typedBy, plannedBy uint32
+	inlinedBy, timedBy, typedBy, plannedBy uint64
 	zone                                   string // in which it has read the check
 	temporary                              bool
 	typeIsTemporary                        bool
@@ -114,7 +114,7 @@ func (w *world) lease(tx *transaction, first string, begun bool) {
 // run runs a statement, and fails the test if it meets what its client's own connection could not have.
 func (w *world) run(tx *transaction, name string) {
 	p, id := &w.process, tx.ID
-	anothers := func(by *uint32) bool {
+	anothers := func(by *uint64) bool {
 		if *by == 0 {
 			*by = id
 		}
@@ -190,7 +190,7 @@ func TestNoClientMeetsWhatAnotherHasLeft(t *testing.T) {
 		w.replaceBackend()
 		for i := range rapid.IntRange(1, 3).Draw(t, "clients") {
 			w.clients = append(w.clients, &client{
-				Client: Client{ID: uint32(100 + i), LoggedIn: 1},
+				Client: Client{ID: uint64(100 + i), LoggedIn: 1},
 				role:   rapid.SampledFrom([]string{"strong", "weak"}).Draw(t, "role"), zone: rapid.SampledFrom([]string{"UTC", "Lima"}).Draw(t, "zone"),
 			})
 		}
@@ -205,7 +205,7 @@ func TestNoClientMeetsWhatAnotherHasLeft(t *testing.T) {
 func TestLikeClientsShareCode(t *testing.T) {
 	for role := range mayCall {
 		b, now := New(new(Code)), plain.Moment(1)
-		for id := range uint32(4) {
+		for id := range uint64(4) {
 			for _, name := range []string{"domain", "timed", "call"} {
 				now++
 				r := Request{Begun: true, Use: Use{Client: &Client{ID: 100 + id, LoggedIn: now}, Statement: statements[name], Roles: []string{role}, Now: now, Admitted: now}}

@@ -8,6 +8,8 @@
 package residue
 
 import (
+	"sync/atomic"
+
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
@@ -28,7 +30,7 @@ func New(code *Code) Backend { return Backend{code: code} }
 
 // Client is what a connection of one client's own would keep.
 type Client struct {
-	ID        uint32
+	ID        uint64 // never used again, unlike its process ID, since a backend remembers it
 	LoggedIn  plain.Moment
 	Discarded plain.Moment // its last DISCARD of plans
 	Unguarded plain.Moment // until then no look could confirm a plan for it
@@ -36,6 +38,13 @@ type Client struct {
 	functions map[plain.FunctionName]bool // that it may have run since
 	latestNew plain.Moment                // when it first ran the last of those
 	libraries libraries                   // that its statements may have loaded
+}
+
+var clients atomic.Uint64
+
+// NewClient returns one that has just logged in.
+func NewClient(now plain.Moment) Client {
+	return Client{ID: uint64(several) + clients.Add(1), LoggedIn: now}
 }
 
 // Profile is all of a session's settings that a plan or compiled code may hold.

@@ -81,7 +81,7 @@ func (r *rights) note(u *Use) {
 func (r *rights) set(g grant, s standing) {
 	put(&r.known, g, s)
 	if s.used != nobody && !s.lacks { // a later revocation does not take that back
-		put(&r.lenders, g.right, r.lenders[g.right].with(&Client{ID: uint32(s.used)}))
+		put(&r.lenders, g.right, r.lenders[g.right].with(&Client{ID: uint64(s.used)}))
 	}
 }
 

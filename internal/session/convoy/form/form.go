@@ -48,7 +48,7 @@ type Proof struct {
 	*plain.Verdict
 	Obstacle string   // why it does not let the form ride
 	Tables   []string // the names of those that it reads
-	Custom   bool     // each read needs a plan for its own values, since one for all would lock every partition
+	Custom   bool     // each read needs a plan of its own, since one for all would lock every partition, or keep a function's result
 }
 
 // New returns the form that a key names.
@@ -123,7 +123,7 @@ func (f *Form) Proof() *Proof { return f.proof.Load() }
 func (f *Form) Judge(v *plain.Verdict) *Proof {
 	p := f.proof.Load()
 	if p == nil || p.Verdict != v {
-		p = &Proof{Verdict: v, Obstacle: obstacleIn(v), Tables: v.Tables(), Custom: f.Summary.Params && v.HasParents()}
+		p = &Proof{Verdict: v, Obstacle: obstacleIn(v), Tables: v.Tables(), Custom: f.Summary.Params && v.HasParents() || v.MayFold()}
 		f.proof.Store(p)
 	}
 	return p
