@@ -146,6 +146,7 @@ func (s *session) receiveNotification(body []byte) (err error) {
 		var earlier []byte
 		earlier, s.out = listen.Sift(s.out)
 		s.link.Work.Flight.Noticed = 0
+		earlier, s.link.Heard = append(earlier, s.link.Heard...), nil
 		_, err = s.Write(append(earlier, b.TakeReceived(&s.listener)...))
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
@@ -39,17 +40,22 @@ func ClockLiterals(sql []byte, d sqltext.Dialect) (literals []ClockLiteral) {
 			after.advance()
 			l.typed, l.textual = c.atTimeType(), (c.is("text") || c.is("varchar")) && !after.is("[")
 		}
-		l.Now = bytes.Contains(bytes.ToLower(value), []byte("now"))
+		l.Now = bytes.Contains(bytes.ToLower(unquoted(value)), []byte("now"))
 		literals = append(literals, l)
 	}
 	return literals
 }
 
-var loneNow = regexp.MustCompile(`(?i)(^|[{\[(,])[\s"]*now[\s"]*($|[}\]),])`)
+// unquoted drops what arrays, ranges and records do, even within a word.
+func unquoted(value []byte) []byte {
+	return slices.DeleteFunc(slices.Clone(value), func(c byte) bool { return c == '"' || c == '\\' })
+}
+
+var loneNow = regexp.MustCompile(`(?i)(^|[{\[(,])\s*now\s*($|[}\]),])`)
 
 // MayBeNow reports whether its text leaves it open that the server reads the literal, or an element of it, as the present time.
 func (l ClockLiteral) MayBeNow() bool {
-	return l.Now && l.typed || !l.textual && loneNow.Match(l.value)
+	return l.Now && l.typed || !l.textual && loneNow.Match(unquoted(l.value))
 }
 
 var timeDigits = regexp.MustCompile(`\d[-/.:]\w+[-/.:]\d|\d:\d|\d{6}|[a-zA-Z]{3}\W+\d+\W+\d|\d\W*[a-zA-Z]{3,9}\W*\d`)
@@ -64,14 +70,18 @@ func HasTimeLiteral(sql []byte, d sqltext.Dialect) bool {
 	return false
 }
 
-var clockWord = regexp.MustCompile(`(?i)now|today|tomorrow|yesterday`)
+// clockWord allows such quoting between the letters.
+var clockWord = regexp.MustCompile(strings.ReplaceAll(`(?i)n_o_w|t_o_d_a_y|t_o_m_o_r_r_o_w|y_e_s_t_e_r_d_a_y`, "_", `["\\]*`))
+
+// noTime takes the place of one, and keeps its quotes paired.
+func noTime(word string) string { return "xyz" + strings.Repeat(`"`, strings.Count(word, `"`)) }
 
 // WithoutClock returns a text in which some of its literals have a word that is no time in place of each clock word.
 func WithoutClock(sql []byte, literals []ClockLiteral) (text []byte) {
 	copied := 0
 	for _, l := range literals {
 		text = append(text, sql[copied:l.token.Start]...)
-		text = append(append(text, ' '), sqltext.QuoteLiteral(clockWord.ReplaceAllString(string(l.value), "xyz"))...)
+		text = append(append(text, ' '), sqltext.QuoteLiteral(clockWord.ReplaceAllStringFunc(string(l.value), noTime))...)
 		copied = l.token.End
 	}
 	return append(text, sql[copied:]...)

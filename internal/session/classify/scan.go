@@ -142,15 +142,15 @@ func (sc *scanner) run() {
 		}
 		sc.form, sc.creates, sc.with, sc.parens, sc.selects, sc.inFrom = utility, false, false, 0, 1, 0
 		sc.head, sc.reads, sc.relationAt, sc.routine = sc.cursor, undecided, -1, false
-		commands := len(sc.out.Commands)
 		head := sc.tok.Start
 		sc.command()
 		end := sc.statement()
-		for i := commands; i < len(sc.out.Commands); i++ {
-			sc.out.Commands[i].Head = head
+		first := len(sc.out.Commands)
+		for ; first > 0 && sc.out.Commands[first-1].Index == sc.out.Count; first-- {
+			sc.out.Commands[first-1].Head = head
 		}
-		if commands < len(sc.out.Commands) {
-			sc.out.Commands[commands].End = end
+		if first < len(sc.out.Commands) {
+			sc.out.Commands[first].End = end
 		}
 		sc.out.Runs = sc.out.Runs || sc.form == query || sc.form == invocation
 		sc.out.Early = sc.out.Early || sc.head.precedesSnapshot()

@@ -52,6 +52,7 @@ func (c *Commits) Mergeable() bool { return c.mergeable }
 type Message struct {
 	Splits   bool // it is one statement outside a block, where a procedure and some DDL commit by themselves
 	Controls bool // it only begins or ends a transaction
+	Commits  bool // it is a COMMIT or a PREPARE TRANSACTION
 }
 
 // NoteReply takes any reply for the client but an error. Even a Parse, a Bind or a Describe can run code.
@@ -59,7 +60,11 @@ func (c *Commits) NoteReply(to Message, typ byte, body []byte) {
 	switch typ {
 	case wire.MsgCloseComplete:
 	case wire.MsgCommandComplete:
-		c.noteTag(bytes.TrimSuffix(body, []byte{0}), to.Splits)
+		if tag := bytes.TrimSuffix(body, []byte{0}); to.Splits && to.Commits && string(tag) == "ROLLBACK" {
+			c.noteCommit() // which is what PREPARE TRANSACTION does outside a block
+		} else {
+			c.noteTag(tag, to.Splits)
+		}
 	case wire.MsgPortalSuspended, wire.MsgFunctionCallResponse:
 		c.open |= ran
 	default:

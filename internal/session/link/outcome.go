@@ -43,7 +43,8 @@ func (l *Link) NothingCommits() bool {
 // NoteReply takes any reply for the client but an error.
 func (l *Link) NoteReply(o *relay.Op, typ byte, body []byte) {
 	st := cmp.Or(o.Stmt, o.Binds)
-	l.Work.Commits.NoteReply(durable.Message{Splits: o.Splits, Controls: st != nil && onlyControls(st)}, typ, body)
+	controls := st != nil && onlyControls(st)
+	l.Work.Commits.NoteReply(durable.Message{Splits: o.Splits, Controls: controls, Commits: controls && st.Summary.Only() == classify.Commit}, typ, body)
 }
 
 func onlyControls(st *prepared.Statement) bool {

@@ -5,6 +5,12 @@ WITH relations AS (SELECT xmin, oid FROM pg_class WHERE oid = ANY ($1::oid[])),
 changes (made) AS (
   SELECT xmin FROM relations
   UNION ALL SELECT i.xmin FROM relations, pg_index i WHERE indrelid = oid
+  UNION ALL SELECT a.xmin FROM relations, pg_attribute a WHERE attrelid = oid
+  UNION ALL SELECT d.xmin FROM relations r, pg_attrdef d WHERE adrelid = r.oid
+  UNION ALL SELECT k.xmin FROM relations r, pg_constraint k WHERE conrelid = r.oid
+  UNION ALL SELECT t.xmin FROM relations r, pg_trigger t WHERE tgrelid = r.oid
+  UNION ALL SELECT p.xmin FROM relations r, pg_policy p WHERE polrelid = r.oid
+  UNION ALL SELECT w.xmin FROM relations r, pg_rewrite w WHERE ev_class = r.oid
   UNION ALL SELECT xmin FROM pg_namespace WHERE nspname !~ '^pg_(toast_)?temp_'
   UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384),
 paths (schemas) AS (

@@ -54,34 +54,33 @@ func (c *Carrier) freeze(was bool, sparePin func() bool) (frozen bool) {
 	return frozen
 }
 
-const (
-	codeBadTime  = "22007"
-	codeBadValue = "22P02" // as for an enum
-)
+const codeBadTime = "22007"
 
 // tryClock finds out whether the server reads a clock word as a time. Only then does it refuse another word in its place.
 func (c *Carrier) tryClock(st *prepared.Statement) prepared.Freeze {
 	if c.client.DeclaresNow(st) {
 		return prepared.Declared
-	} else if wire.HasCode(c.parseWithout(st, classify.ClockLiterals(st.SQL, c.dialect())), codeBadTime) {
+	} else if c.mayBeTimes(st, classify.ClockLiterals(st.SQL, c.dialect())) {
 		return prepared.Found
 	}
 	return prepared.NoTime
 }
 
-// parseWithout returns the error of a statement in which these literals have lost their clock words, if they may be times.
-func (c *Carrier) parseWithout(st *prepared.Statement, literals []classify.ClockLiteral) error {
+// mayBeTimes parses a statement in which some literals have lost their clock words. It reports false only if the server shows that none is a time.
+func (c *Carrier) mayBeTimes(st *prepared.Statement, literals []classify.ClockLiteral) bool {
 	const maxSplit = 16
-	if len(literals) == 0 {
-		return nil
+	n := len(literals)
+	if n == 0 {
+		return false
 	}
 	err := c.Try(classify.WithoutClock(st.SQL, literals), st.Params(), false)
-	if n := len(literals); !wire.HasCode(err, codeBadValue) || n > maxSplit {
-		return err
-	} else if n == 1 {
-		return nil
-	} else if err = c.parseWithout(st, literals[:n/2]); err != nil {
-		return err
+	e, refused := wire.Refusal(err)
+	switch {
+	case err == nil:
+		return false
+	case !refused || e.Code == codeBadTime || n > maxSplit || !slices.Contains([]string{"22", "23", "42"}, e.Class()):
+		return true
 	}
-	return c.parseWithout(st, literals[len(literals)/2:])
+	// It was an enum's label, a domain's value or a name, which has hidden those behind it.
+	return n > 1 && (c.mayBeTimes(st, literals[:n/2]) || c.mayBeTimes(st, literals[n/2:]))
 }

@@ -125,6 +125,9 @@ func (c *Carrier) checkResult(name []byte, st *prepared.Statement) error {
 	if l.Signals.Cancelled() && !l.Signals.Killed.Load() { // which may have ended the look-up
 		return c.refuse(sqlerr.Cancelled())
 	}
+	if c.client.SpoilsRetries && c.followsParse(st) { // directly the migration would have waited
+		return c.refuse(errMigrated("the result"))
+	}
 	return c.refuse(sqlerr.ResultChanged())
 }
 

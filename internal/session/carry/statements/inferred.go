@@ -1,6 +1,7 @@
 package statements
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -44,9 +45,7 @@ func (c *Carrier) giveRetyped(b *wire.Bind, name []byte, st *prepared.Statement)
 		if types[i] == old || b.Params[i] == nil || b.ParamFormats.At(i) != wire.Binary {
 			continue
 		} else if !convertsWhole(old, types[i]) {
-			e := wire.Errorf("0A000", "a migration has changed the type of parameter $%d since the statement was described", i+1)
-			e.Hint = "The statement has not run. Prepare it again."
-			return true, c.refuse(e)
+			return true, c.refuse(errMigrated(fmt.Sprint("the type of parameter $", i+1)))
 		}
 		types[i] = old
 	}
@@ -55,6 +54,13 @@ func (c *Carrier) giveRetyped(b *wire.Bind, name []byte, st *prepared.Statement)
 	st.Desc = told
 	c.setCopy(name, st, min(c.copyOf(name, st), prepared.StandIn)) // later uses have the types that the client was told
 	return true, err
+}
+
+// errMigrated lacks the routine by which drivers know to try again unseen.
+func errMigrated(what string) *wire.Error {
+	e := wire.Errorf("0A000", "a migration has changed %s since the statement was described", what)
+	e.Hint = "The statement has not run. Prepare it again."
+	return e
 }
 
 // convertsWhole reports whether a value of one type means the same in another, or else is refused there.

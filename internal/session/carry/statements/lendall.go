@@ -26,6 +26,9 @@ func (c *Carrier) SeesAll(v *plain.Verdict) bool {
 	return v.Kinds.Has(plain.ReadsStatements) || v.Level == plain.Owner && !v.Unread && (owner.Policy{Shares: c.holder.Lease().Shares}.Makes(v) || c.mayExecuteUnseen(v))
 }
 
+// staysUnread is SeesAll for a statement that is about to run, though the look-up of its definitions has failed.
+func (c *Carrier) staysUnread(v *plain.Verdict) bool { return v.Unread && c.mayExecuteUnseen(v) }
+
 // mayExecuteUnseen is for unproved code that shares backends. Its client would be lent all again in each transaction, so not a driver's whole cache.
 func (c *Carrier) mayExecuteUnseen(v *plain.Verdict) bool {
 	const few = 16

@@ -39,11 +39,11 @@ func (c *Carrier) GiveFor(text Text, admit Admit) error {
 	if v.Level == plain.Owner || l.Txn.Failed() { // whose stand-ins would succeed
 		c.closeStandIns()
 	}
-	if len(summary.Commands) == 0 && !c.SeesAll(v) || c.Refuses() {
+	if len(summary.Commands) == 0 && !c.SeesAll(v) && !c.staysUnread(v) || c.Refuses() {
 		return nil
 	}
 	unrecovered := l.Txn.Failed() && summary.Recovers() // its first statement was not sent alone, by another verdict
-	all := !unrecovered && c.NeedsAll(summary, v) && (!text.Early || v.Kinds.Has(plain.ReadsStatements)) && !c.isOwnBackend()
+	all := !unrecovered && (c.NeedsAll(summary, v) || c.staysUnread(v)) && (!text.Early || v.Kinds.Has(plain.ReadsStatements)) && !c.isOwnBackend()
 	if all && c.NeedsSchema(v) {
 		if err := c.giveSchema(); err != nil {
 			return err
@@ -105,6 +105,11 @@ func (c *Carrier) lendExecuted(text Text, execute *classify.Command, st *prepare
 	c.redate(st, c.askIfFree)
 	if err := admit(st, text.Statement); err != nil {
 		return false, err
+	}
+	if !all && !text.Early && !c.isOwnBackend() && c.staysUnread(c.verdict(st)) {
+		if err := c.lendAll(false, true); err != nil {
+			return false, err
+		}
 	}
 	if err := c.guardExecute(text, execute, st); err != nil {
 		return false, err

@@ -85,6 +85,7 @@ func (c *Carrier) askIfFree(sql string, args ...string) ([][]string, error) {
 
 // redate comes ahead of each use of a statement. It does not lex the text again.
 func (c *Carrier) redate(st *prepared.Statement, ask catalog.Ask) {
+	defer c.noteProof(st)
 	if !c.client.IsDated(st) {
 		c.client.NoteUse(st)
 		return
@@ -106,11 +107,17 @@ func (c *Carrier) redate(st *prepared.Statement, ask catalog.Ask) {
 
 // isRedefined reports whether DDL is known to have changed what a statement uses.
 func (c *Carrier) isRedefined(st *prepared.Statement) bool {
-	if st.Changes == c.client.Catalog.Changes() {
-		return false
+	return st.Proof != nil && c.verdict(st).Redefines(st.Proof)
+}
+
+// noteProof keeps the versions of a statement's definitions. The node may forget them, which is no change.
+func (c *Carrier) noteProof(st *prepared.Statement) {
+	if !c.client.mayHaveTime(st) {
+		return
 	}
-	v := c.verdict(st)
-	return !v.Unread && v.Proved() >= st.At
+	if v := c.verdict(st); !v.Unread || st.Proof == nil || v.Redefines(st.Proof) {
+		st.Proof = v
+	}
 }
 
 // isOutdated looks for what ends a plan and changes no proof.

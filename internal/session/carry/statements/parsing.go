@@ -82,7 +82,7 @@ func (c *Client) TakeParsing(row []byte) {
 // Reading returns how a statement is read now.
 func (c *Client) Reading() prepared.Reading {
 	now := c.use()
-	return prepared.Reading{Parsing: c.Env.Parsing, At: now.At, Began: now.At, Changes: c.Catalog.Changes(), Lookup: now.Lookup, Used: now}
+	return prepared.Reading{Parsing: c.Env.Parsing, At: now.At, Began: now.At, Lookup: now.Lookup, Used: now}
 }
 
 var lexingSettings = []string{"client_encoding", "standard_conforming_strings"}

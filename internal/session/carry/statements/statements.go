@@ -29,9 +29,8 @@ import (
 // Catalog is what the node knows of the definitions in a client's database.
 type Catalog interface {
 	Verdict(st *prepared.Statement) *plain.Verdict
-	Path() []string  // all schemas that the client may search
-	Changes() uint64 // rises with each change that is seen
-	Closed() bool    // the server will not show it to the client
+	Path() []string // all schemas that the client may search
+	Closed() bool   // the server will not show it to the client
 	// Aside returns a way to read it on another backend, and whether one is free.
 	Aside() (ask catalog.Ask, free bool)
 }
@@ -40,6 +39,9 @@ type Catalog interface {
 type Client struct {
 	prepared.Statements
 	HadTemporary bool // a connection of its own would have a temporary schema
+	// SpoilsRetries says that its driver serializes a statement's values a second time when it prepares that again, as postgres.js does.
+	// So only an error that a server would give may make it do that.
+	SpoilsRetries bool
 
 	Env     *environ.Env
 	Catalog Catalog
@@ -114,7 +116,8 @@ func (c *Carrier) Detach() {
 
 // Work is what a Carrier knows of the present transaction. Its owner zeroes it when the client's state has been saved.
 type Work struct {
-	Adjusted bool // a statement may have changed how literals are read
+	Adjusted   bool // a statement may have changed how literals are read
+	Unfollowed bool // PREPARE may have made a statement that the Client lacks
 
 	portal  *prepared.Statement                   // of the unnamed portal
 	portals map[classify.Name]*prepared.Statement // named portals whose statements are followed
@@ -132,6 +135,7 @@ func (w *Work) HasLent() bool { return len(w.lent) > 0 }
 // Request is what a Carrier knows of the messages since the last ReadyForQuery. Its owner zeroes it then.
 type Request struct {
 	Recovers bool // they end the failed state of a block
+	Ended    bool // their last Execute has ended its transaction, so that a Sync would commit nothing of the client's
 	Halved   bool // the Query's first statement was sent alone, and they are the rest
 
 	locks   bool         // a Parse of the client's holds its tables until the Sync

@@ -33,7 +33,6 @@ type rig struct {
 
 func (r *rig) Lease() carry.Lease         { return carry.Lease{} }
 func (r *rig) Path() []string             { return nil }
-func (r *rig) Changes() uint64            { return 0 }
 func (r *rig) Closed() bool               { return false }
 func (r *rig) Aside() (catalog.Ask, bool) { return nil, false }
 

@@ -30,7 +30,7 @@ func (c *Carrier) Follow(command *classify.Command, sql []byte) {
 func (c *Carrier) followPrepare(p *classify.Command, sql []byte) {
 	all := c.client
 	if all.RoomFor(p.End-p.Head) != nil {
-		c.Reach.Kinds |= reach.Holding // it stays where it is
+		c.NoteUnfollowed()
 		return
 	}
 	source := bytes.Clone(sql[p.Head:p.End])
@@ -44,8 +44,15 @@ func (c *Carrier) followPrepare(p *classify.Command, sql []byte) {
 	all.Put(p.Name.Bytes(), st)
 	all.SetCopy(st, prepared.Ready)
 	c.noteClock(st)
+	c.noteProof(st)
 	c.noteLent(p.Name)
 	c.Reach.Kinds |= plain.Releases
+}
+
+// NoteUnfollowed takes a PREPARE whose statement stays on the backend, and so pins it.
+func (c *Carrier) NoteUnfollowed() {
+	c.Work.Unfollowed = true
+	c.Reach.Kinds |= reach.Holding
 }
 
 func (c *Carrier) noteLent(name classify.Name) {
