@@ -13,7 +13,9 @@ def case(site):
     server = site.postgres(autovacuum="off")
     stored = []
     for schema, client in ("direct", server.wire()), ("proxied", site.proxy(server).wire()):
-        server.sql(f"CREATE SCHEMA {schema} CREATE TABLE orders (id serial PRIMARY KEY, buyer text) CREATE TABLE lines (parent int REFERENCES orders, item text)")
+        server.sql(
+            f"CREATE SCHEMA {schema} CREATE TABLE orders (id serial PRIMARY KEY, buyer text) CREATE TABLE lines (parent int REFERENCES orders, item text)"
+        )
         for first in range(0, LEAKED, 500):
             client.must(";".join(f"PREPARE leaked_{n} AS SELECT {n}" for n in range(first, first + 500)))
         client.must(f"INSERT INTO {schema}.orders (buyer) VALUES ('Ann')")

@@ -27,7 +27,7 @@ def stored(server, endpoint, table):
     server.sql(MIGRATION.format(table))
     insert(2)
     insert(3)
-    return [at for at, in server.sql(f"SELECT at FROM {table} ORDER BY n")]
+    return [at for (at,) in server.sql(f"SELECT at FROM {table} ORDER BY n")]
 
 
 def case(site):
