@@ -141,11 +141,11 @@ CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'DECLARE x t.b%TYPE; BEGIN 
 			{"CREATE OPERATOR ! (RIGHTARG = int, FUNCTION = g)", true},
 		} {
 			const sql = "SELECT f(); UPDATE t SET b = DEFAULT"
-			old, changes := r.prove(sql), r.Changes()
+			old := r.prove(sql)
 			r.exec(step.sql)
 			since, verdicts := Now(), []*Verdict{old}
 			changed, err := r.Refresh(r.ask, since, verdicts)
-			if err != nil || changed != step.changes || (r.Changes() != changes) != changed || (old.Verified() == 0) != changed || verdicts[0].Verified() < since {
+			if err != nil || changed != step.changes || verdicts[0].Redefines(old) != changed || (old.Verified() == 0) != changed || verdicts[0].Verified() < since {
 				t.Errorf("%s: changed is %v, %v", step.sql, changed, err)
 			}
 			if !changed && verdicts[0].Proved() > since {

@@ -14,8 +14,7 @@ import (
 func TestMigrationsAmidStudiesParsesAndBinds(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			schema := "CREATE DOMAIN unit AS text DEFAULT 'a'; CREATE TABLE t (way text, at timestamp, zip text, size int, unit unit, note text, extras jsonb)"
-			eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
+			eachStage(t, []string{migratedSchema}, func(t *testing.T, s *stage) {
 				m := &migrating{stage: s, random: rand.New(rand.NewPCG(seed, 0)), choices: make([]int, len(migrationChoices))}
 				m.node, m.twin = s.proxied().With("TimeZone", "America/New_York").Dial(t), s.direct.With("TimeZone", "America/New_York").Dial(t)
 				moves := []func(){m.between, m.between, m.duringAStudy, m.behindAStudy, m.aheadOfAParse, m.behindASync, m.behindAFlush}
@@ -32,6 +31,16 @@ func TestMigrationsAmidStudiesParsesAndBinds(t *testing.T) {
 	}
 }
 
+const migratedSchema = `CREATE DOMAIN unit AS text DEFAULT 'a'; CREATE TYPE mood AS ENUM ('x', 'y'); CREATE TYPE mood2 AS ENUM ('x', 'y');
+	CREATE FUNCTION tag() RETURNS text IMMUTABLE RETURN 'one'; CREATE FUNCTION tag2() RETURNS text IMMUTABLE RETURN 'two';
+	CREATE TABLE t (way text, at timestamp, zip text, size int, unit unit, note text, mood mood DEFAULT 'x', tag text DEFAULT tag(), extras jsonb)`
+
+// swap returns a migration that exchanges two names, and so takes itself back.
+func swap(rename, one, other, spare string) [2]string {
+	sql := fmt.Sprintf(rename+";"+rename+";"+rename, one, spare, other, one, spare, other)
+	return [2]string{sql, sql}
+}
+
 // Each of these has two states, of which the table begins with the first.
 var migrationChoices = [][2]string{
 	{"ALTER TABLE t ALTER at TYPE timestamp", "ALTER TABLE t ALTER at TYPE timestamptz"},
@@ -39,6 +48,9 @@ var migrationChoices = [][2]string{
 	{"ALTER TABLE t ALTER size TYPE int", "ALTER TABLE t ALTER size TYPE numeric"},
 	{"ALTER TABLE t ALTER note DROP DEFAULT", "ALTER TABLE t ALTER note SET DEFAULT 'n'"},
 	{"ALTER DOMAIN unit SET DEFAULT 'a'", "ALTER DOMAIN unit SET DEFAULT 'b'"},
+	swap("ALTER TYPE %s RENAME TO %s", "mood", "mood2", "spare"),
+	swap("ALTER FUNCTION %s RENAME TO %s", "tag", "tag2", "spare"),
+	swap("ALTER TYPE mood RENAME VALUE %s TO %s", "'x'", "'y'", "'z'"),
 }
 
 type migrating struct {
@@ -66,7 +78,7 @@ func (m *migrating) migration() string {
 
 // parse has the present form. One with extras is studied for its Parse, but described by the server.
 func (m *migrating) parse(extras string) harness.Step {
-	sql := fmt.Sprintf("INSERT INTO t (way, at, zip, size, unit, note, extras) VALUES ($1, $2, $3, $4, DEFAULT, DEFAULT, %s) RETURNING unit AS u%d, note", extras, m.form)
+	sql := fmt.Sprintf("INSERT INTO t (way, at, zip, size, unit, note, mood, tag, extras) VALUES ($1, $2, $3, $4, DEFAULT, DEFAULT, DEFAULT, DEFAULT, %s) RETURNING unit AS u%d, note, mood, tag", extras, m.form)
 	return harness.Step{harness.Parse("", sql), harness.DescribeStatement("")}
 }
 
@@ -80,7 +92,7 @@ func synced(step harness.Step) harness.Step { return append(step, harness.Sync()
 func (m *migrating) compareRows(got, want harness.Transcript) {
 	m.t.Helper()
 	stored := func(way string) []string {
-		return m.admin("WITH gone AS (DELETE FROM t WHERE way = '" + way + "' RETURNING at, zip, size, unit, note) SELECT * FROM gone")
+		return m.admin("WITH gone AS (DELETE FROM t WHERE way = '" + way + "' RETURNING at, zip, size, unit, note, mood, tag) SELECT * FROM gone")
 	}
 	if have, should := stored("node"), stored("twin"); want.Failed() || !slices.Equal(got, want) || !slices.Equal(have, should) {
 		m.t.Fatalf("after %q, the node has stored %q and answered:\n%v\ndirectly %q:\n%v", m.history, have, got, should, want)
