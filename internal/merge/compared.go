@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
@@ -36,7 +37,7 @@ func (c *cache) noteCompared(e *Engine, r relation, p *plan.Plan) {
 		return
 	}
 	if len(c.compared) >= c.limit {
-		clear(c.compared)
+		maps.DeleteFunc(c.compared, func(r relation, _ []string) bool { return c.paddings[r] == nil }) // no plan is left for those
 	}
 	c.compared[r] = columns
 	for key, t := range c.tables {

@@ -10,6 +10,7 @@ import (
 // Hold is how the node has delayed the start of a transaction, or of a statement that runs by itself.
 type Hold struct {
 	For  time.Duration
+	End  time.Time // zero if it is Harmless
 	Harm Harm
 }
 
@@ -79,9 +80,9 @@ func (e *Engine) NoteQueued(got *pool.Lease, asked time.Time) {
 func (e *Engine) Weigh(held time.Duration) Hold {
 	switch limit := e.lateStarts.limit; {
 	case held <= limit.noise():
-		return Hold{held, Harmless}
+		return Hold{For: held}
 	case held >= limit.longest(), e.server.resumedWithin(held), e.stalls.covers(limit, e.now()-held):
-		return Hold{held, Bunched}
+		return Hold{held, time.Now(), Bunched}
 	}
-	return Hold{held, Shifted}
+	return Hold{held, time.Now(), Shifted}
 }

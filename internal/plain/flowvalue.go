@@ -1,0 +1,188 @@
+package plain
+
+import (
+	_ "embed"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+)
+
+//go:embed immutable.txt
+var immutableText string
+
+var (
+	clocks     = setOf("now", "transaction_timestamp", "statement_timestamp", "clock_timestamp", "timeofday", "uuid_extract_timestamp")
+	clockWords = setOf("current_timestamp", "current_time", "localtime", "localtimestamp")
+	// keepers give a time as they get it, or only look like calls.
+	keepers = setOf("coalesce", "nullif", "greatest", "least", "timezone", "min", "max", "row", "array", "unnest", "cast", "values", "exists",
+		"any", "all", "in", "not", "as", "using", "over", "filter", "materialized", "lateral", "distinct", "return", "between", "make_interval")
+	// cutters keep only what their unit, stride or format says.
+	cutters = setOf("date_trunc", "date_bin", "time_bucket", "date_part", "extract", "to_char")
+	idMaker = regexp.MustCompile(`^(nextval|gen_random_uuid|uuidv[47]|uuid_generate_v[147](mc)?)$`)
+	// immutable has the built-in functions that builtins lacks. They matter only where the catalog cannot be read.
+	immutable = setOf(strings.Fields(immutableText)...)
+)
+
+// value reads an expression.
+func (f *flow) value(c cursor) (out origins) {
+	var through taint  // of all on this side of a comparison
+	side, term := 0, 0 // where that side's strands begin, and the last operand's
+	for first := c.tok.Start; !c.done(); {
+		switch word, next := wordAt(&c), len(out); {
+		case word == "(" || word == "[":
+			c.advance()
+			term, out = next, append(out, f.read(c.takeUntil(), false)...)
+			c.advance()
+		case word == "case":
+			c.advance()
+			term, out = next, append(out, f.arms(c.takeOperand())...)
+			c.advance()
+		case word == "::" || word == "as" && !c.next().is("(", "materialized", "not"):
+			if word == "as" {
+				term = 0
+			}
+			if c.advance(); c.is("date") {
+				out = out[:term]
+			} else if !keepsTime(c) {
+				out[term:].via(cut)
+			}
+			c.takeName()
+			c.takeBrackets("(", ")")
+		case c.take("at", "time", "zone"), c.take("with", "time", "zone"), c.take("without", "time", "zone"), c.takeAny("=>", ":="):
+		case c.take("is", "null"), c.take("is", "not", "null"):
+			out = out[:min(side, len(out))]
+		case c.takeAny(comparisons...):
+			out[min(side, next):].via(through)
+			side, term, through = next, next, 0
+		case c.take("+"):
+			through |= increased
+		case c.take("-"):
+			out[min(side, next):].via(reduced)
+		case c.atName():
+			term, out = next, append(out, f.name(&c)...)
+		case isLiteral(c.tok), c.tok.Kind == sqltext.Param:
+			term, out = next, append(out, f.constant(&c)...)
+			c.advance()
+		case c.tok.Start == first && c.take("*"):
+			out = from(aName, star)
+		case c.take("*"): // no time can be multiplied, and what was made of one is cut already
+			out = append(out, from(aSpan, "")...)
+		default:
+			through |= cut
+			c.advance()
+		}
+		term = min(term, len(out))
+	}
+	out[min(side, len(out)):].via(through)
+	return out
+}
+
+// keepsTime reports whether c begins with a type that keeps the microseconds of a time.
+func keepsTime(c cursor) bool {
+	name := lastOf(c.takeName())
+	return (name == "timestamp" || name == "timestamptz") && (!c.is("(") || c.next().is("6"))
+}
+
+// meaningAt returns that of a constant or a parameter.
+func (f *flow) meaningAt(c *cursor) meaning {
+	switch text, _ := c.lexer.StringValue(c.tok); {
+	case c.tok.Kind == sqltext.String:
+		return meaningOf(append([]byte{}, text...))
+	case c.tok.Kind == sqltext.Number:
+		return meaningOf(c.text())
+	case f.inCode:
+	case c.tok.Kind == sqltext.Param:
+		return f.ask(paramAt(c), "")
+	case c.atName() && f.fields[variableAt(c)] > 0:
+		return f.ask(f.fields[variableAt(c)], variableAt(c))
+	}
+	return notGiven
+}
+
+func (f *flow) constant(c *cursor) origins {
+	switch m := f.meaningAt(c); {
+	case c.tok.Kind == sqltext.Param && f.inCode:
+		return from(aName, string(c.text()))
+	case m == nowWord:
+		return from(theClock, "")
+	case m == notGiven, m == noSpan, isLiteral(c.tok) && !strings.ContainsAny(string(c.text()), "123456789"):
+		return nil
+	}
+	return from(aSpan, "")
+}
+
+// arms reads the inside of a CASE, but for an arm that a client's NULL turns off.
+func (f *flow) arms(c cursor) (out origins) {
+	if operand := c.takeOperand("when"); !operand.done() {
+		out = f.test(operand, nil, false).via(chooses)
+	}
+	for !c.done() {
+		start := c
+		c.advance()
+		arm := c.takeOperand("when", "else")
+		tested := arm.takeOperand("is")
+		if !start.is("when") || !isAlone(tested) || !arm.take("is", "not", "null", "then") || f.meaningAt(&tested) != nullValue {
+			out = append(out, f.read(start.upTo(&c), false)...)
+		}
+		c.takeAny(";", ")", "]", "end")
+	}
+	return out
+}
+
+// name passes a name or a call.
+func (f *flow) name(c *cursor) origins {
+	start := *c
+	parts := c.takeName()
+	name := lastOf(parts)
+	if f.named[name] = true; c.take(".", "*") {
+		parts, name = append(parts, star), star
+	}
+	switch isRow := parts[0] == "excluded" || parts[0] == "new"; {
+	case c.is("("):
+		return f.call(c, name)
+	case clockWords[name], f.meaningAt(&start) == nowWord:
+		return from(theClock, "")
+	case isRow:
+		return from(newColumn, append(parts, star)[1])
+	case len(parts) == 1 && (sqltext.IsReserved(name) || name == "interval" || name == "epoch" || c.is("=>", ":=") || c.tok.Kind == sqltext.String):
+		return nil
+	}
+	return from(aName, name)
+}
+
+// call passes the arguments of one.
+func (f *flow) call(c *cursor, name string) origins {
+	long := cutters[name] && f.hasLongUnit(*c)
+	inside, _ := c.takeBrackets("(", ")")
+	args := f.read(inside, false)
+	_, builtIn := builtins[name]
+	f.calls = f.calls || !builtIn && !immutable[name] && !keepers[name] && !cutters[name] && !sqltext.IsReserved(name)
+	switch {
+	case clocks[name] && !f.own[name], clockWords[name] && inside.is("6"):
+		return from(theClock, "")
+	case clocks[name], clockWords[name]:
+		return from(theClock, "").via(cut)
+	case long, name == "date":
+		return nil
+	case idMaker.MatchString(name):
+		return from(newID, "")
+	case f.own[name]:
+		f.loose = append(f.loose, args...)
+		return append(slices.Clone(args).via(cut), from(aResult, name)...)
+	case name == "age":
+		return args.via(reduced)
+	case keepers[name]:
+		return args
+	}
+	return args.via(cut)
+}
+
+// hasLongUnit takes the arguments of one of the cutters.
+func (f *flow) hasLongUnit(c cursor) bool {
+	return slices.ContainsFunc(c.takeList(), func(arg cursor) bool {
+		arg.take("interval")
+		return isAlone(arg) && f.meaningAt(&arg) == longUnit || arg.next().is("from") && longStep.MatchString(arg.word())
+	})
+}

@@ -1,0 +1,163 @@
+package plain
+
+import (
+	"slices"
+
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+)
+
+// followed has the strands that one question has led to, so that it asks about each once. If it has direct, it leaves out all that is loose.
+type followed map[strand]bool
+
+var direct = strand{spring: spring{kind: theDefault}, through: ^taint(0)}
+
+// valuesOf returns what the row may insert into a column, before any trigger.
+func (j *lateJudge) valuesOf(r *row, name string) []origins {
+	c, place := r.column(name)
+	values := slices.Concat(r.inserted[name], r.inserted[numbered(place)])
+	if (len(values) == 0 || r.renamed != nil) && r.inserted != nil {
+		values = slices.Concat(r.inserted[star], r.renamed, []origins{from(theDefault, "")})
+	}
+	return j.withDefault(r, c, values)
+}
+
+// withDefault puts a column's default, or else its domain's, in the places of DEFAULT.
+func (j *lateJudge) withDefault(r *row, c column, values []origins) []origins {
+	for i, o := range values {
+		if !o.isOnly(theDefault) {
+			continue
+		}
+		own, has := r.defaults[c.name]
+		for n := 0; !has && c.ownType != 0 && n < len(j.verdict.objects); n++ {
+			own, has = j.verdict.objects[n].layout.domains[c.ownType]
+		}
+		if values[i] = own; c.identity {
+			values[i] = from(newID, "")
+		}
+	}
+	return values
+}
+
+func (j *lateJudge) byTriggers(r *row, name string) origins {
+	if !r.fires {
+		return nil
+	}
+	return slices.Concat(j.defined[spring{newColumn, name}], j.defined[spring{newColumn, star}])
+}
+
+func (j *lateJudge) inserts(r *row, name string, seen followed) taint {
+	return j.lands(r, name, j.valuesOf(r, name), seen)
+}
+
+func (j *lateJudge) updates(r *row, name string, seen followed) taint {
+	if len(r.updated) == 0 {
+		return 0
+	}
+	c, _ := r.column(name)
+	values := slices.Concat(r.updated[name], r.updated[star])
+	if c.generated {
+		values = append(values, r.defaults[name])
+	}
+	values = j.withDefault(r, c, values)
+	for i, o := range values { // a column that the clock only chooses for holds no time
+		values[i] = o.without(func(s strand) bool { return s.through&chooses != 0 })
+	}
+	return j.lands(r, name, values, seen)
+}
+
+// lands returns what becomes of some values in a column, and of what triggers give it.
+func (j *lateJudge) lands(r *row, name string, values []origins, seen followed) (t taint) {
+	for _, o := range append(values, j.byTriggers(r, name)) {
+		t |= j.follow(r, o, 0, seen)
+	}
+	switch c, _ := r.column(name); {
+	case t&clocked == 0, c.sort == catalog.Date:
+		return 0
+	case c.sort == catalog.WholeSeconds, c.name == "":
+		t |= cut
+	case c.sort == catalog.RoundedTime:
+		t |= trimmed
+	case t&cut == 0 && catalog.Timeless(c.given) && datatypeOf(c.given) != textType: // no time goes there as it is
+		return 0
+	}
+	return t &^ stored
+}
+
+// follow leads a value to the clock, and to the columns that are stamped.
+func (j *lateJudge) follow(r *row, o origins, through taint, seen followed) (all taint) {
+	for _, s := range o {
+		s.through |= through
+		if j.steps++; seen[s] && s.kind != theClock && s.kind != aSpan || j.steps > maxSteps {
+			continue
+		}
+		seen[s] = true
+		var t taint
+		switch s.kind {
+		case theClock:
+			t = clocked
+		case aSpan:
+			t = spanned
+		case newColumn:
+			t = j.written(r, s.name, seen)
+		case aResult:
+			t = j.follow(r, j.defined[s.spring], s.through, seen)
+		case aName:
+			t = j.followName(r, s, seen)
+		case anAlias, newID, theDefault:
+		}
+		if all |= t; t&clocked != 0 {
+			all |= s.through
+		}
+	}
+	return all
+}
+
+func (j *lateJudge) followName(r *row, s strand, seen followed) taint {
+	definition, isDefined := j.defined[s.spring]
+	t, others := j.follow(r, definition, s.through, seen), taint(0)
+	if !seen[direct] {
+		if others = j.follow(r, j.loose, s.through, seen); !isDefined {
+			others |= j.follow(r, j.aliased, s.through, seen)
+		}
+		if j.returns {
+			others |= j.written(r, s.name, seen)
+		}
+	}
+	switch others &^= chooses; {
+	case j.stamps[s.name] != 0:
+		t |= stored
+	case j.isColumn(s.name):
+		others &^= stored
+		fallthrough
+	default:
+		if !isDefined && others&clocked == 0 {
+			t |= spanned
+		}
+	}
+	return t | others
+}
+
+func (j *lateJudge) isColumn(name string) bool {
+	return slices.ContainsFunc(j.verdict.objects, func(o *object) bool { c, _ := o.layout.column(name); return c.name != "" })
+}
+
+// written returns the taint of a column of EXCLUDED or NEW, which may be that of any write that has such a row. One that is numbered is the row's own.
+func (j *lateJudge) written(own *row, name string, seen followed) (all taint) {
+	isOwn := name != "" && name[0] == '#'
+	for _, r := range j.rows {
+		if r != own && (isOwn || seen[direct] || len(r.updated) == 0 && !r.fires && !j.returns) {
+			continue
+		}
+		for _, c := range r.columns {
+			if name == star || name == c.name || isOwn && name == numbered(c.number) {
+				if all |= j.inserts(r, c.name, seen); r.fires || j.returns || isOwn {
+					all |= j.updates(r, c.name, seen)
+				}
+			}
+		}
+		if len(r.columns) == 0 {
+			all |= j.inserts(r, name, seen)
+		}
+	}
+	return all
+}

@@ -1,0 +1,72 @@
+package plain
+
+import (
+	"bytes"
+	"regexp"
+)
+
+// meaning is all that the judge of late times asks of a constant or of a parameter's value.
+type meaning uint8
+
+const (
+	notGiven  meaning = iota // the value is not known
+	nullValue                // or a field that a JSON value lacks
+	nowWord
+	longUnit // a unit, a stride or a format that tells no seconds
+	noSpan   // zero, or less than a second
+	anyOther
+)
+
+// maxMeant bounds the values that may mean something.
+const maxMeant = 256
+
+var (
+	wordNow  = regexp.MustCompile(`(?i)^([\s"'{}()\[\],\\]*now)+[\s"'{}()\[\],\\]*$|[{,]"?now"?[,}]`)
+	longStep = regexp.MustCompile(`(?i)^((\d+ ?)?(min|minute|hour|day|week|month|quarter|year|do[wy]|isoyear)s?|([ -/:]*(I?Y+|M[MI]|DD|HH24|[IW]W|Q)[ -/:]*)+)$`)
+	tinySpan = regexp.MustCompile(`(?i)^ *-?(0+ *[a-z]*|0*\.\d+ *(s[a-z]*)?|\d{1,3} *(ms|milli)[a-z]*|\d{1,6} *(us|micro)[a-z]*|0+:00(:00[.\d]*)?) *$`)
+)
+
+func meaningOf(value []byte) meaning {
+	switch {
+	case value == nil:
+		return nullValue
+	case len(value) > maxMeant:
+		return anyOther
+	case wordNow.Match(value):
+		return nowWord
+	case tinySpan.Match(value):
+		return noSpan
+	case longStep.Match(value):
+		return longUnit
+	}
+	return anyOther
+}
+
+// question is about a client's parameter, counted from 1, or about a field of the JSON objects in it.
+type question struct {
+	param  int
+	field  string
+	answer meaning
+}
+
+func (q question) meaningIn(values [][]byte) meaning {
+	if q.param < 1 || q.param > len(values) {
+		return notGiven
+	}
+	value := values[q.param-1]
+	if q.field == "" || value == nil {
+		return meaningOf(value)
+	}
+	found := nullValue
+	if bytes.Contains(value, []byte(`\u006`)) || bytes.Contains(value, []byte(`\u007`)) { // a letter of its name may be escaped
+		found = anyOther
+	}
+	for _, rest := range bytes.Split(value, []byte(`"`+q.field+`"`))[1:] {
+		if rest = bytes.TrimLeft(rest, ": \t\r\n"); bytes.HasPrefix(rest, []byte(`"now"`)) {
+			return nowWord
+		} else if !bytes.HasPrefix(rest, []byte("null")) {
+			found = anyOther
+		}
+	}
+	return found
+}
