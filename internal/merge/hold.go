@@ -61,6 +61,13 @@ func (s *stalls) note(limit holdLimit, came, now time.Duration) {
 	s.moved, s.usual = max(s.moved, now), max(s.usual, min(gap, bound)) // only gaps that recur become usual
 }
 
+// movedSince reports whether a wait for another client's backend has ended since some time.
+func (s *stalls) movedSince(t time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.moved >= t
+}
+
 // covers reports whether a request came in the last stall, and well before its end.
 func (s *stalls) covers(limit holdLimit, came time.Duration) bool {
 	s.mu.Lock()

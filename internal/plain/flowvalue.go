@@ -33,8 +33,12 @@ func (f *flow) value(c cursor) (out origins) {
 		switch word, next := wordAt(&c), len(out); {
 		case word == "(" || word == "[":
 			c.advance()
-			term, out = next, append(out, f.read(c.takeUntil(), false)...)
+			inside := c.takeUntil()
+			term, out = next, append(out, f.read(inside, false)...)
 			c.advance()
+			if items, _ := inside.split(","); word == "(" && len(items) > 1 && !inside.startsQuery() && c.take("::") { // a row keeps its fields
+				c.takeName()
+			}
 		case word == "case":
 			c.advance()
 			term, out = next, append(out, f.arms(c.takeOperand())...)
@@ -48,8 +52,10 @@ func (f *flow) value(c cursor) (out origins) {
 			} else if !keepsTime(c) {
 				out[term:].via(cut)
 			}
-			c.takeName()
-			c.takeBrackets("(", ")")
+			if c.takeName(); c.is("(") {
+				f.noteList(c)
+				c.takeBrackets("(", ")")
+			}
 		case c.take("at", "time", "zone"), c.take("with", "time", "zone"), c.take("without", "time", "zone"), c.takeAny("=>", ":="):
 		case c.take("is", "null"), c.take("is", "not", "null"):
 			out = out[:min(side, len(out))]
@@ -103,6 +109,8 @@ func (f *flow) meaningAt(c *cursor) meaning {
 
 func (f *flow) constant(c *cursor) origins {
 	switch m := f.meaningAt(c); {
+	case c.tok.Kind == sqltext.Param && f.body.arguments[string(c.text())]:
+		return origins{{spring: argumentOf(f.body.name, string(c.text()))}}
 	case c.tok.Kind == sqltext.Param && f.inCode:
 		return from(aName, string(c.text()))
 	case m == nowWord:
@@ -148,17 +156,26 @@ func (f *flow) name(c *cursor) origins {
 		return from(newColumn, append(parts, star)[1])
 	case len(parts) == 1 && (sqltext.IsReserved(name) || name == "interval" || name == "epoch" || c.is("=>", ":=") || c.tok.Kind == sqltext.String):
 		return nil
+	case len(parts) == 2 && parts[0] == f.body.name && f.body.arguments[name], len(parts) == 1 && f.body.arguments[name] && f.body.shadows:
+		return origins{{spring: argumentOf(f.body.name, name)}}
+	case f.body.arguments[parts[0]]:
+		return origins{{spring: argumentOf(f.body.name, parts[0])}, {spring: spring{aName, name}}}
 	}
 	return from(aName, name)
 }
 
 // call passes the arguments of one.
 func (f *flow) call(c *cursor, name string) origins {
-	long := cutters[name] && f.hasLongUnit(*c)
+	long := cutters[name] && f.hasLongUnit(*c) || name == "floor" && f.countsMinutes(*c)
+	if _, builtIn := builtins[name]; !builtIn && !immutable[name] && !keepers[name] && !cutters[name] && !f.own[name] && !sqltext.IsReserved(name) {
+		f.calls = true
+		f.noteList(*c)
+	}
+	if f.own[name] && !long && !clocks[name] && !idMaker.MatchString(name) {
+		return f.callOwn(c, name)
+	}
 	inside, _ := c.takeBrackets("(", ")")
 	args := f.read(inside, false)
-	_, builtIn := builtins[name]
-	f.calls = f.calls || !builtIn && !immutable[name] && !keepers[name] && !cutters[name] && !sqltext.IsReserved(name)
 	switch {
 	case clocks[name] && !f.own[name], clockWords[name] && inside.is("6"):
 		return from(theClock, "")
@@ -168,9 +185,6 @@ func (f *flow) call(c *cursor, name string) origins {
 		return nil
 	case idMaker.MatchString(name):
 		return from(newID, "")
-	case f.own[name]:
-		f.loose = append(f.loose, args...)
-		return append(slices.Clone(args).via(cut), from(aResult, name)...)
 	case name == "age":
 		return args.via(reduced)
 	case keepers[name]:
@@ -179,10 +193,48 @@ func (f *flow) call(c *cursor, name string) origins {
 	return args.via(cut)
 }
 
+// callOwn passes the arguments of one of the database's own functions.
+func (f *flow) callOwn(c *cursor, name string) origins {
+	f.called[name], f.calls = true, true
+	for i, arg := range c.takeList() {
+		which := numbered(i + 1)
+		if arg.take("variadic"); arg.next().is("=>", ":=") {
+			which, arg = variableAt(&arg), *arg.next().next()
+		}
+		o := f.read(arg, false)
+		f.define(argumentOf(name, which), o)
+		f.define(argumentOf(name, star), o)
+	}
+	return from(aResult, name)
+}
+
+// noteList takes brackets that may give names to the columns of a query.
+func (f *flow) noteList(c cursor) {
+	for _, item := range c.takeList() {
+		f.listed[nameAlone(item)] = true
+	}
+}
+
 // hasLongUnit takes the arguments of one of the cutters.
 func (f *flow) hasLongUnit(c cursor) bool {
 	return slices.ContainsFunc(c.takeList(), func(arg cursor) bool {
 		arg.take("interval")
 		return isAlone(arg) && f.meaningAt(&arg) == longUnit || arg.next().is("from") && longStep.MatchString(arg.word())
 	})
+}
+
+// countsMinutes reports whether the argument of floor() divides the seconds of an epoch by sixty or more.
+func (f *flow) countsMinutes(c cursor) bool {
+	inside, _ := c.takeBrackets("(", ")")
+	seconds := inside.takeOperand("/", "+", "-")
+	return inside.take("/") && isAlone(inside) && f.meaningAt(&inside) == sixtyUp && hasEpoch(seconds) && !seconds.hasAny("*", "/")
+}
+
+func hasEpoch(c cursor) bool {
+	for ; !c.done(); c.advance() {
+		if c.is("epoch") || string(c.text()) == "'epoch'" {
+			return true
+		}
+	}
+	return false
 }

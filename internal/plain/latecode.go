@@ -26,10 +26,10 @@ type lateJudge struct {
 }
 
 func newLateJudge(v *Verdict, closed bool) *lateJudge {
-	j := &lateJudge{verdict: v, closed: closed, flow: flow{defined: map[spring]origins{}, named: wordSet{}, deleted: wordSet{}, own: wordSet{}}}
+	j := &lateJudge{verdict: v, closed: closed, flow: flow{defined: map[spring]origins{}, named: wordSet{}, called: wordSet{}, into: wordSet{}, listed: setOf(star), deleted: wordSet{}, own: wordSet{}}}
 	for _, o := range v.objects {
 		for _, f := range o.functions {
-			if !f.BuiltIn {
+			if !f.BuiltIn && !slices.ContainsFunc(j.functions, func(other *function) bool { return other.OID == f.OID }) {
 				j.functions, j.own[f.Name] = append(j.functions, f), true
 			}
 		}
@@ -50,15 +50,19 @@ func (j *lateJudge) risk(d sqltext.Dialect, texts []Text) *Risk {
 	switch blind := j.closed || v.Unread; {
 	case !runs:
 		return nil
-	case v.Kinds.Has(HidesSQL) && !j.onlyReads(), blind && (j.calls || slices.ContainsFunc(j.writes, mayMeetUnknownKey)):
+	case blind && (j.calls || slices.ContainsFunc(j.writes, mayMeetUnknownKey)):
 		return new(Risk)
 	}
 	unseen := false
 	for _, f := range j.functions {
 		unseen = !j.readFunction(f) && v.Kinds.Has(Unseen) && f.Volatility == catalog.Volatile && !isKnownExtension(f.Extension) || unseen
 	}
+	j.body = body{}
 	for _, o := range v.objects {
 		j.readTable(o)
+	}
+	if v.Kinds.Has(HidesSQL) && j.mayHideWrite() {
+		return new(Risk)
 	}
 	if risk := j.judge(); risk != nil || !unseen {
 		return risk
@@ -66,15 +70,33 @@ func (j *lateJudge) risk(d sqltext.Dialect, texts []Text) *Risk {
 	return &Risk{Unseen: true}
 }
 
-// onlyReads reports whether the texts write nothing themselves, and the SQL that is hidden is in functions which the server lets only read.
-func (j *lateJudge) onlyReads() bool {
+// mayHideWrite reports false if the SQL that is hidden is in functions which the server lets only read, or is known to define things.
+func (j *lateJudge) mayHideWrite() bool {
 	for name := range j.named {
 		if builtins[name].kinds.Has(HidesSQL) {
-			return false
+			return true
 		}
 	}
-	return len(j.writes)+len(j.deleted) == 0 && len(j.functions) > 0 && !j.does &&
-		!slices.ContainsFunc(j.functions, func(f *function) bool { return f.Volatility == catalog.Volatile })
+	isVolatile := func(f *function) bool { return f.Volatility == catalog.Volatile }
+	return j.does || strings.HasSuffix(j.verdict.Cause.Why, reachesTooMuch.why) || len(j.functions) == 0 || slices.ContainsFunc(j.functions, isVolatile) && slices.ContainsFunc(j.functions, mayExecuteWrite)
+}
+
+// mayExecuteWrite reports false if the first string behind each EXECUTE of a function begins a definition.
+func mayExecuteWrite(f *function) bool {
+	if f.Language != "plpgsql" {
+		return f.Language != "sql" && f.body != nil
+	}
+	for c := newCursor([]byte(f.Source), standard); !c.done(); c.advance() {
+		if c.take("execute") {
+			c.takeName()
+			c.take("(")
+			text, _ := c.lexer.StringValue(c.tok)
+			if inner := newCursor([]byte(text), standard); c.tok.Kind != sqltext.String || !inner.is("create", "alter", "drop", "comment", "grant") || inner.hasAny(";") {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // readOwn reads a client's statement, and reports whether it runs anything. One that is prepared runs only by an EXECUTE.
@@ -90,7 +112,8 @@ func (j *lateJudge) readOwn(c cursor, text Text) (runs bool) {
 			j.begin(takeTarget(c.next())).inserted = map[string][]origins{}
 			return true
 		}
-		before, out := len(j.writes), j.read(c, true)
+		before := len(j.writes)
+		out := j.read(c, true)
 		if rest := out.without(func(s strand) bool { return s.kind == aResult }); len(j.writes) == before && len(out)-len(rest) == 1 { // only the client gets that
 			out = rest
 		}
@@ -109,45 +132,67 @@ var (
 )
 
 // readFunction reports false if it cannot.
-func (j *lateJudge) readFunction(f *function) bool {
-	j.loose = append(j.loose, treeOrigins(f.Defaults)...)
-	var result origins
-	switch {
+func (j *lateJudge) readFunction(f *function) (read bool) {
+	j.enter(f)
+	result := origins{{spring: argumentOf(f.Name, star), through: cut}}
+	switch read = true; {
 	case f.Tree != "":
-		result = j.readTree(f.Tree, false)
+		j.loose = append(j.loose, strand{spring: argumentOf(f.Name, star)})
+		result = append(result, j.readTree(f.Tree, false)...)
 	case f.Language != "sql" && f.Language != "plpgsql":
-		if f.body != nil { // its strings may be SQL
+		if read = f.Sort == "a"; f.body != nil { // its strings may be SQL
+			j.body, j.loose = body{}, append(j.loose, strand{spring: argumentOf(f.Name, star)})
 			j.readCode(unquote(f.Source))
 		}
-		return f.Sort == "a"
 	case randomWords.MatchString(f.Source) && !actingWords.MatchString(f.Source):
+		result = nil
 	default:
-		result = j.readCode(f.Source)
-		if selectsIntoNew(f.Source) {
-			j.define(spring{newColumn, star}, result)
+		result = j.readCode(f.Source).without(func(s strand) bool { return s.name == star }) // a whole row goes on under its columns' names
+		j.loose = append(j.loose, result...)
+		for i, mode := range f.Modes {
+			if mode != "i" && i < len(f.Names) {
+				result = append(result, strand{spring: argumentOf(f.Name, f.Names[i])})
+			}
 		}
-		j.loose = append(j.loose, result.without(func(s strand) bool { return s.spring == spring{newColumn, star} })...) // RETURN NEW goes to no name
 	}
 	j.define(spring{aResult, f.Name}, result)
 	j.define(spring{aResult, strconv.Itoa(int(f.OID))}, result)
-	return true
+	return read
 }
 
-// selectsIntoNew reports whether a body has NEW, or a column of it, among the targets of an INTO.
-func selectsIntoNew(body string) bool {
-	for c, last := newCursor([]byte(body), standard), ""; !c.done(); c.advance() {
-		if last != "insert" && last != "merge" && c.take("into") {
-			for c.take("strict"); c.atName(); c.take(",") {
-				if c.takeName()[0] == "new" {
-					return true
-				} else if !c.is(",") {
-					break
-				}
-			}
-		}
-		last = c.word()
+// enter notes where a function's arguments come from. Unless its calls are seen, as an operator's are not, they may be anything.
+func (j *lateJudge) enter(f *function) {
+	j.body = body{f.Name, wordSet{}, f.Language == "plpgsql" && !strings.Contains(strings.ToLower(f.Source), "use_column")}
+	var defaults []*catalog.Node
+	if root, ok := catalog.ParseTree(f.Defaults); ok && len(root.Items) == 1 {
+		defaults = root.Items[0].Items
 	}
-	return false
+	inputs := 0
+	for i := range f.Types {
+		mode, names := "i", []string{"$" + strconv.Itoa(i+1)}
+		if i < len(f.Modes) {
+			mode = f.Modes[i]
+		}
+		if i < len(f.Names) && f.Names[i] != "" {
+			names = append(names, f.Names[i])
+		}
+		var o origins
+		if mode != "o" && mode != "t" {
+			o = origins{{spring: argumentOf(f.Name, numbered(inputs+1))}, {spring: spring{anUncalled, f.Name}}}
+			if mode == "v" || inputs < i {
+				o = append(o, strand{spring: argumentOf(f.Name, star)})
+			}
+			if n := inputs - f.Required; 0 <= n && n < len(defaults) {
+				o = append(o, nodeOrigins(defaults[n])...)
+				j.define(argumentOf(f.Name, star), nodeOrigins(defaults[n]))
+			}
+			inputs++
+		}
+		for _, name := range names {
+			j.body.arguments[name] = true
+			j.define(argumentOf(f.Name, name), append(o, strand{spring: argumentOf(f.Name, lastOf(names))}, strand{spring: spring{anAssigned, name}}))
+		}
+	}
 }
 
 // readTable takes the parsed definitions of an object's tables, and the triggers whose code is not SQL.

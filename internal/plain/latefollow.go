@@ -2,6 +2,7 @@ package plain
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
@@ -101,9 +102,21 @@ func (j *lateJudge) follow(r *row, o origins, through taint, seen followed) (all
 			t = j.written(r, s.name, seen)
 		case aResult:
 			t = j.follow(r, j.defined[s.spring], s.through, seen)
-		case aName:
-			t = j.followName(r, s, seen)
-		case anAlias, newID, theDefault:
+		case anArgument:
+			if t = j.follow(r, j.defined[s.spring], s.through, seen); t == 0 && !strings.ContainsAny(s.name, "#*") {
+				t = spanned
+			}
+		case anAssigned:
+			if t = j.follow(r, j.defined[spring{aName, s.name}], s.through, seen); j.into[s.name] {
+				t |= j.followLoose(r, s.through, seen)
+			}
+		case anUncalled:
+			if !j.called[s.name] {
+				t = j.followLoose(r, s.through, seen) | j.follow(r, j.shown, s.through, seen)
+			}
+		case aName, anAlias:
+			t = j.followName(r, strand{spring{aName, s.name}, s.through}, seen)
+		case newID, theDefault:
 		}
 		if all |= t; t&clocked != 0 {
 			all |= s.through
@@ -116,7 +129,7 @@ func (j *lateJudge) followName(r *row, s strand, seen followed) taint {
 	definition, isDefined := j.defined[s.spring]
 	t, others := j.follow(r, definition, s.through, seen), taint(0)
 	if !seen[direct] {
-		if others = j.follow(r, j.loose, s.through, seen); !isDefined {
+		if others = j.followLoose(r, s.through, seen); j.listed[s.name] {
 			others |= j.follow(r, j.aliased, s.through, seen)
 		}
 		if j.returns {
@@ -135,6 +148,15 @@ func (j *lateJudge) followName(r *row, s strand, seen followed) taint {
 		}
 	}
 	return t | others
+}
+
+func (j *lateJudge) followLoose(r *row, through taint, seen followed) taint {
+	all := strand{spring{kind: anUncalled}, through}
+	if seen[all] || seen[direct] {
+		return 0
+	}
+	seen[all] = true
+	return j.follow(r, j.loose, through, seen)
 }
 
 func (j *lateJudge) isColumn(name string) bool {

@@ -73,7 +73,12 @@ func (j *lateJudge) judge() (found *Risk) {
 
 // pairWrites pairs each write with its tables. If its target is a view or is not known, that may be any table that is reached.
 func (j *lateJudge) pairWrites() {
-	tables := slices.DeleteFunc(slices.Clone(j.verdict.objects), func(o *object) bool { return len(o.relations) == 0 })
+	var tables []*object
+	for _, o := range j.verdict.objects { // one may be reached by its name and by its OID
+		if len(o.relations) > 0 && !slices.ContainsFunc(tables, func(other *object) bool { return slices.Equal(other.relations, o.relations) }) {
+			tables = append(tables, o)
+		}
+	}
 	for _, w := range j.writes {
 		targets := slices.DeleteFunc(slices.Clone(tables), func(o *object) bool {
 			return !slices.ContainsFunc(o.relations, func(r relation) bool { return r.Name == w.table })
@@ -182,7 +187,7 @@ func (j *lateJudge) isGuard(r *row, c condition) bool {
 	}
 	var all, stamp taint
 	for _, s := range c.origins {
-		if t := j.stamps[s.name]; t != 0 && s.kind == aName && stamp == 0 && j.defined[s.spring] == nil { // the column itself
+		if t := j.stamps[s.name]; t != 0 && (s.kind == aName || s.kind == anAlias) && stamp == 0 && j.defined[spring{aName, s.name}] == nil { // the column itself
 			if all, stamp = all|stored, t; s.through&increased != 0 {
 				all |= reduced
 			}

@@ -14,6 +14,7 @@ const (
 	nowWord
 	longUnit // a unit, a stride or a format that tells no seconds
 	noSpan   // zero, or less than a second
+	sixtyUp  // a whole number
 	anyOther
 )
 
@@ -23,6 +24,7 @@ const maxMeant = 256
 var (
 	wordNow  = regexp.MustCompile(`(?i)^([\s"'{}()\[\],\\]*now)+[\s"'{}()\[\],\\]*$|[{,]"?now"?[,}]`)
 	longStep = regexp.MustCompile(`(?i)^((\d+ ?)?(min|minute|hour|day|week|month|quarter|year|do[wy]|isoyear)s?|([ -/:]*(I?Y+|M[MI]|DD|HH24|[IW]W|Q)[ -/:]*)+)$`)
+	sixty    = regexp.MustCompile(`^([6-9]\d|[1-9]\d{2,})$`)
 	tinySpan = regexp.MustCompile(`(?i)^ *-?(0+ *[a-z]*|0*\.\d+ *(s[a-z]*)?|\d{1,3} *(ms|milli)[a-z]*|\d{1,6} *(us|micro)[a-z]*|0+:00(:00[.\d]*)?) *$`)
 )
 
@@ -38,6 +40,8 @@ func meaningOf(value []byte) meaning {
 		return noSpan
 	case longStep.Match(value):
 		return longUnit
+	case sixty.Match(value):
+		return sixtyUp
 	}
 	return anyOther
 }
@@ -57,14 +61,21 @@ func (q question) meaningIn(values [][]byte) meaning {
 	if q.field == "" || value == nil {
 		return meaningOf(value)
 	}
-	found := nullValue
 	if bytes.Contains(value, []byte(`\u006`)) || bytes.Contains(value, []byte(`\u007`)) { // a letter of its name may be escaped
-		found = anyOther
+		return anyOther
 	}
+	found := nullValue
 	for _, rest := range bytes.Split(value, []byte(`"`+q.field+`"`))[1:] {
-		if rest = bytes.TrimLeft(rest, ": \t\r\n"); bytes.HasPrefix(rest, []byte(`"now"`)) {
+		if end := bytes.IndexAny(rest, ",}"); end >= 0 {
+			rest = rest[:end]
+		}
+		switch rest = bytes.Trim(rest, ": \t\r\n"); {
+		case string(rest) == "null":
+		case meaningOf(rest) == nowWord:
 			return nowWord
-		} else if !bytes.HasPrefix(rest, []byte("null")) {
+		case found != anyOther && meaningOf(rest) == sixtyUp:
+			found = sixtyUp
+		default:
 			found = anyOther
 		}
 	}

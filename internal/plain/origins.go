@@ -39,12 +39,18 @@ const (
 	theClock   springKind = iota
 	aName                 // a variable, an alias or a stored column
 	newColumn             // of the row that is being written
+	anArgument            // of one of the database's own functions; see argumentOf
+	anAssigned            // what code gives to a variable that begins as an argument
+	anUncalled            // any argument of a function, if no call of it has been seen
 	aResult               // of one of the database's own functions, by its name or OID
 	anAlias               // the value goes on under that name
 	aSpan                 // a constant or a client's parameter
 	newID                 // a draw or a random UUID
 	theDefault            // of the column that the value goes to
 )
+
+// argumentOf takes the argument's name, or its place as numbered gives it.
+func argumentOf(function, which string) spring { return spring{anArgument, function + "(" + which} }
 
 // star stands for any name, and for all columns.
 const star = "*"
