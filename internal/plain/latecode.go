@@ -148,7 +148,9 @@ func (j *lateJudge) readFunction(f *function) (read bool) {
 		result = nil
 	default:
 		result = j.readCode(f.Source).without(func(s strand) bool { return s.name == star }) // a whole row goes on under its columns' names
-		j.loose = append(j.loose, result...)
+		if newCursor([]byte(f.Source), standard).hasAny("into", "for", "foreach", "execute", "open", "set") { // or only its callers get that
+			j.loose = append(j.loose, result...)
+		}
 		for i, mode := range f.Modes {
 			if mode != "i" && i < len(f.Names) {
 				result = append(result, strand{spring: argumentOf(f.Name, f.Names[i])})

@@ -1,0 +1,57 @@
+# One judge of late times
+
+It replaces the two judges of [time-of-arrival](time-of-arrival.md).
+
+## The problem
+
+The planner judged the statements that it could read, and a list of words judged the rest. Each left some keys to the other, and both took what they did not know for safe.
+Testers found 18 silent losses, each in another spelling or behind a wait that counted as no hold. They also found two false errors, one for every job of pg-boss.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Add the missing words | Done in each earlier round. Each brought new cases |
+| After a stall, refuse each write that reads the clock | Nearly every write has a `DEFAULT now()`, and every job queue would fail at a pause |
+| Refuse any condition that mentions a stamped column | Refuses leases, and so job queues |
+| One judge, by columns, whose lists name what is harmless | Chosen |
+
+`Verdict.Risk` in internal/plain serves sessions and plans. A plan asks once, if it runs code or has a clock that no flush can set back. A merged row that is too late goes to its session,
+so there is one place that refuses, and it sees the values. The judge's answers are kept with the questions that it asked of the values.
+
+## What real queues taught
+
+We built a node that takes every write for held in a pause, and ran the real libraries through it. River's 59 statements went to the judge itself.
+The first draft passed our own examples, and still refused these:
+
+| Statement | Why | Now |
+|---|---|---|
+| River's completion of jobs; pg-boss's `fail` and `insert` | A subquery's results could be any name's, so one `now()` reached all columns | A result with a name goes on under that name |
+| graphile-worker's `add_job` | So could a function's arguments, and `SELECT DISTINCT` hid which value went where | Each argument is followed by itself |
+| pg-boss's `create_queue` | It executes SQL that is made at run time | Harmless if each such text begins a definition |
+| pg-boss's cron | Its slot is `floor(epoch / 60)` | A divisor of 60 or more is a long unit |
+| pg-boss 12's heartbeat and schedules | The result of its `job_now()` could be any name's | Only its callers get it |
+
+Now nothing is refused of pg-boss 10.4, graphile-worker 0.17 and River 0.53. Of pg-boss 12.45, the periodic update of its statistics still is: it stores a watermark, and compares that with the clock.
+These counts are no blind test, since we mended the judge by them.
+
+## A stamp without a guard
+
+Its guard may be on another node. A trial gave every stamp its arrival, but then a reader that polls by `updated_at` misses all that a pause has held, and that is far commoner.
+So a stamp does as it would directly. Behind a lock it keeps its time, and after a pause or stall it has its flush's. If it meets a lock after a pause, it has the time of that meeting.
+A column that this node has seen compared still gets the arrival in any case.
+
+## An even queue
+
+No proxy can set back a transaction's time. Under a key in seconds, a reading that waits 0.3 s may take the next one's key, and equal holds do not prevent that.
+So a write is refused if a half second of the server's clock has turned during its hold. The client's own backend reads that clock, at most about once a second for a node.
+In the trial that raised the refusals of such inserts, with 150 clients on 16 backends, from 0.9% to about 5%. It is not applied to columns that keep some decimals, where any wait changes the key.
+At first it also refused a lone client's first write on a new node. So a hold of under 100 ms counts only if somebody has queued meanwhile.
+
+## What is left
+
+- The judge reads tokens and bare names. A clock that only chooses a branch of PL/pgSQL's `IF` reaches no key, and a lease whose span is shorter than the hold passes.
+- A guard inside a C function is unseen. Such code is refused only if the database has a key with a time. To refuse it always would fail each volatile function of an unknown extension at every pause.
+- No proxy sees a guard that the client tests between two statements.
+- With a closed catalog only the text counts. Triggers are then unseen, and a call of the database's own function is refused even if it only reads.
+- An unguarded stamp that passes through, and waits for a backend because others wait for a lock, is as late as behind a slow link.
