@@ -116,7 +116,8 @@ func TestUpdateOfALockedRowWaitsAlone(t *testing.T) {
 		for _, client := range clients[1:] {
 			expect(t, client, "")
 		}
-		s.awaitBlocked(1)
+		s.awaitPatientFlush() // which keeps its time
+		harness.Eventually(t, "no other row to wait", func() bool { return s.waiters() == 1 && s.flushWaiters() == 1 && s.lockWaiters() == 0 })
 		if replies := holder.Do(harness.Query("UPDATE t SET n = n + 10; COMMIT")); replies.Failed() {
 			t.Fatal(replies)
 		}

@@ -37,7 +37,7 @@ def case(site):
     replies = [client.read() for client in clients]
     assert all(reply.ok or reply.code == "40001" for reply in replies), replies
     confirmed = {number for number, reply in enumerate(replies) if reply.ok}
-    lost = confirmed - {int(value) for value, in server.sql("SELECT value FROM readings")}
+    lost = confirmed - {int(value) for (value,) in server.sql("SELECT value FROM readings")}
     expect(not lost, f"{len(lost)} of {len(confirmed)} readings that got success, sent 1.3 s apart, are not stored")
 
 

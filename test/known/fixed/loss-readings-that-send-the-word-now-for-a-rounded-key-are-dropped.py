@@ -15,7 +15,9 @@ SCHEMA = ["CREATE TABLE readings (device int, at timestamptz(0), value int, PRIM
 
 def report(client, device, value):
     at, word = ("now()", []) if CONTROL else ("$3", ["now"])
-    return client.send(Parse(f"INSERT INTO readings (device, value, at) VALUES ($1, $2, {at}) ON CONFLICT DO NOTHING"), Bind(device, value, *word), Execute(), SYNC)
+    return client.send(
+        Parse(f"INSERT INTO readings (device, value, at) VALUES ($1, $2, {at}) ON CONFLICT DO NOTHING"), Bind(device, value, *word), Execute(), SYNC
+    )
 
 
 def case(site):
@@ -34,7 +36,7 @@ def case(site):
     replies = [client.read() for client in clients]
     assert all(reply.ok or reply.code == "40001" for reply in replies), replies
     confirmed = {number for number, reply in enumerate(replies) if reply.ok}
-    lost = confirmed - {int(value) for value, in server.sql("SELECT value FROM readings")}
+    lost = confirmed - {int(value) for (value,) in server.sql("SELECT value FROM readings")}
     expect(not lost, f"{len(lost)} of {len(confirmed)} readings that got success, sent 1.3 s apart, are not stored")
 
 

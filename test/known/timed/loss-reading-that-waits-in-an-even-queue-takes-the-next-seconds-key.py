@@ -20,7 +20,10 @@ def lost(site, server, endpoint):
     devices = [endpoint.wire() for _ in range(DEVICES)]
     devices[0].must(REPORT.format(-1, 0))
     script = site.write("sleep.sql", "SELECT pg_sleep(0.1 + random() * 0.2)")
-    crowd = site.spawn([f"{PGBIN}/pgbench", "-n", "-f", script, "-c", str(SLEEPERS), "-T", "30", "-h", HOST, "-p", str(endpoint.port), "-U", "postgres", "postgres"], stdout=subprocess.DEVNULL)
+    crowd = site.spawn(
+        [f"{PGBIN}/pgbench", "-n", "-f", script, "-c", str(SLEEPERS), "-T", "30", "-h", HOST, "-p", str(endpoint.port), "-U", "postgres", "postgres"],
+        stdout=subprocess.DEVNULL,
+    )
     time.sleep(6)
     assert crowd.poll() is None, "pgbench has ended"
     start, confirmed = int(time.time()) + 1.8, set()

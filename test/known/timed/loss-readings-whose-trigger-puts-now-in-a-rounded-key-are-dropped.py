@@ -41,7 +41,7 @@ def stored(server, endpoint):
     for client in clients:
         client.close()
     confirmed = {number for number, reply in enumerate(replies) if reply.ok}
-    return len(confirmed), len(confirmed - {int(value) for value, in server.sql("SELECT value FROM readings")})
+    return len(confirmed), len(confirmed - {int(value) for (value,) in server.sql("SELECT value FROM readings")})
 
 
 def case(site):

@@ -38,8 +38,11 @@ def case(site):
     if first.code == "40001":
         return "it was refused"
     late = float(first.rows[0][0]) - sent
-    stored = [note for note, in server.sql("SELECT note FROM reading WHERE note <> 'earlier' ORDER BY second")]
-    expect(late < 1 and second.tags == ["INSERT 0 1"], f"the held row's now() is {late:.1f} s late; the one sent {gap:.1f} s after it got {second.tags}; stored: {stored}")
+    stored = [note for (note,) in server.sql("SELECT note FROM reading WHERE note <> 'earlier' ORDER BY second")]
+    expect(
+        late < 1 and second.tags == ["INSERT 0 1"],
+        f"the held row's now() is {late:.1f} s late; the one sent {gap:.1f} s after it got {second.tags}; stored: {stored}",
+    )
 
 
 main(case)

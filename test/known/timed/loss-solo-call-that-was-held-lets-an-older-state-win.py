@@ -52,7 +52,11 @@ def attempt(site, server):
 
 def case(site):
     server = site.postgres(fsync="off")
-    server.sql("CREATE TABLE state (device int PRIMARY KEY, value text, at timestamptz)", f"INSERT INTO state SELECT generate_series(0, {DEVICES}), 'first', '2020-01-01'", *CODE)
+    server.sql(
+        "CREATE TABLE state (device int PRIMARY KEY, value text, at timestamptz)",
+        f"INSERT INTO state SELECT generate_series(0, {DEVICES}), 'first', '2020-01-01'",
+        *CODE,
+    )
     for _ in range(4):  # a node tries solo rows only now and then
         lost = attempt(site, server)
         expect(lost == 0, f"{lost} of {DEVICES} devices end with a state that was sent 1.2 s before their newest confirmed one")
