@@ -81,13 +81,12 @@ type verdict struct {
 type study struct {
 	done chan struct{}
 	// asked is when it began or last asked the server. It is zero while it has no backend, when no row could run alone either.
-	asked       instant
-	besideSince instant // see awaitBeside
-	inLine      atomic.Bool
-	wanted      atomic.Int32 // by so many rows
-	partitions  int          // of its table, once it has a plan
-	locked      bool         // it has given up, since its table is locked. This is set before done is closed.
-	obstacle    obstacle     // of its rows, if so
+	asked      instant
+	inLine     atomic.Bool
+	wanted     atomic.Int32 // by so many rows
+	partitions int          // of its table, once it has a plan
+	locked     bool         // it has given up, since its table is locked. This is set before done is closed.
+	obstacle   obstacle     // of its rows, if so
 }
 
 // usable reports whether rows may still go by v. A plan that works stays until its table changes.

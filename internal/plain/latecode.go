@@ -55,7 +55,7 @@ func (j *lateJudge) risk(d sqltext.Dialect, texts []Text) *Risk {
 	}
 	unseen := false
 	for _, f := range j.functions {
-		unseen = !j.readFunction(f) && v.Kinds.Has(Unseen) && f.Volatility == catalog.Volatile && !isKnownExtension(f.Extension) || unseen
+		unseen = !j.readFunction(f) && v.Kinds.Has(Unseen) && f.Volatility == catalog.Volatile && !IsKnownExtension(f.Extension) || unseen
 	}
 	j.body = body{}
 	for _, o := range v.objects {
@@ -147,7 +147,7 @@ func (j *lateJudge) readFunction(f *function) (read bool) {
 	case randomWords.MatchString(f.Source) && !actingWords.MatchString(f.Source):
 		result = nil
 	default:
-		result = j.readCode(f.Source).without(func(s strand) bool { return s.name == star }) // a whole row goes on under its columns' names
+		result = j.readCode(f.Source).without(func(s strand) bool { return s.name == star })                  // a whole row goes on under its columns' names
 		if newCursor([]byte(f.Source), standard).hasAny("into", "for", "foreach", "execute", "open", "set") { // or only its callers get that
 			j.loose = append(j.loose, result...)
 		}

@@ -36,7 +36,8 @@ def case(site):
     time.sleep(1.5)
     confirmed(newer, "newer")
     held.console("RESUME")
-    assert (reply := older.read()).ok or reply.code == "40001", reply
+    reply = older.read()
+    assert reply.ok or reply.code == "40001", reply
     value = server.value("SELECT value FROM state")
     expect(value == "newer", f"the write that was sent 1.5 s earlier got {reply.tags}, and the stored state is {value!r}")
 
