@@ -14,6 +14,16 @@ import (
 // catalogChange gives an expression another value, or an error, in a session that begins after it.
 type catalogChange struct{ name, setup, expression, change string }
 
+// path has one schema where it can, since the node has to ask less about such a path.
+func (c catalogChange) path() string {
+	if strings.Contains(c.change, "early.") {
+		return "early,play"
+	}
+	return "play"
+}
+
+func (c catalogChange) isQuery() bool { return strings.HasPrefix(c.expression, "(SELECT") }
+
 // swapped returns the commands that swap the names a and b. rename has a place for the old name and one for the new.
 func swapped(rename string) string {
 	return fmt.Sprintf(rename+";"+rename+";"+rename, "a", "c", "b", "a", "c", "b")
@@ -109,10 +119,10 @@ var planPaths = []planPath{
 	{"flush", planPlace.writes, false, func(t *testing.T, s *stage) int { return s.gauge(t, "pgcarpool_inserts_total", `outcome="merged"`) }},
 }
 
-// Some clients make the plans of a statement. Then one object changes, and a new client must get what it does directly.
+// Some clients make the plans of a statement, with an expression in its text, and again in some other place. Then one object changes, and new clients must get what they do directly.
 func TestPlansFollowEveryKindOfChange(t *testing.T) {
 	t.Parallel()
-	const seed, placesEach = 64, 2
+	const seed = 64
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
 		for i, path := range planPaths {
 			t.Run(path.name, func(t *testing.T) {
@@ -123,11 +133,10 @@ func TestPlansFollowEveryKindOfChange(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, uint64(install.Major*len(planPaths)+i)))
 				for _, c := range catalogChanges {
 					places := slices.DeleteFunc(slices.Clone(planPlaces), func(p planPlace) bool {
-						return !path.fits(p) || p.name == "a default" && strings.HasPrefix(c.expression, "(SELECT")
+						return !path.fits(p) || p.name == "a default" && c.isQuery()
 					})
-					for n, at := range random.Perm(len(places))[:placesEach] {
-						s.playChange(t, path, places[at], c, n%2 == 1)
-					}
+					s.playChange(t, path, places[0], c, random.IntN(2) == 1)
+					s.playChange(t, path, pick(random, places[1:]), c, random.IntN(2) == 1)
 				}
 				if path.shared(t, s) == 0 {
 					t.Error("no statement took that path")
@@ -137,57 +146,62 @@ func TestPlansFollowEveryKindOfChange(t *testing.T) {
 	})
 }
 
-// playChange plays one. If busy, the older clients go on between the new one's Parse and its run, and otherwise that is the first to meet the change.
+// playChange plays one. If busy, the older clients go on between the new ones' Parse and their run, and otherwise those are the first to meet the change.
 func (s *stage) playChange(t *testing.T, path planPath, place planPlace, c catalogChange, busy bool) {
 	what := c.name + " in " + place.name
 	fill := strings.NewReplacer("{}", "("+c.expression+")::text").Replace
 	sql := fill(place.sql) + " -- " + what // a form that has been refused would rest
+	if place.name == "a read" && c.isQuery() { // by itself it may be bare
+		sql = strings.Replace(strings.Trim(c.expression, "()"), "id = 1", "id = $1", 1) + " -- " + what
+	}
 	admin := s.behind.As("postgres", "").Dial(t)
 	defer admin.Close()
 	admin.MustQuery(t, newCatalog+c.setup+";"+fill(place.setup))
 
 	steps := []harness.Step{parseMessages(t, "B s 1 | E | S")}
 	if path.block {
-		steps = []harness.Step{harness.Query("BEGIN"), steps[0], harness.Query("COMMIT"), harness.Query(";")} // the last is answered once the backend is free
+		steps = []harness.Step{harness.Query("BEGIN"), steps[0], harness.Query("COMMIT")}
 	}
-	connect := func(db harness.Target) (*harness.Client, harness.Transcript) {
-		client := db.With("search_path", "early,play").Dial(t)
-		return client, client.Do(harness.Step{harness.Parse("s", sql), harness.Sync()})
-	}
-	newcomer := func(db harness.Target, older ...*harness.Client) harness.Transcript {
-		client, replies := connect(db)
-		defer client.Close()
-		for _, o := range older {
-			o.Do(steps...) // which may keep its own plan
+	var all []*harness.Client
+	defer func() {
+		for _, client := range all {
+			client.Close()
 		}
+	}()
+	connect := func(db harness.Target) (clients []*harness.Client, replies harness.Transcript) {
+		for range 2 { // so that blocks need two backends, and a Parse renews the copy on only one
+			client := db.With("search_path", c.path()).Dial(t)
+			all, clients = append(all, client), append(clients, client)
+			replies = append(replies, client.Do(harness.Step{harness.Parse("s", sql), harness.Sync()})...)
+		}
+		return clients, replies
+	}
+	run := func(clients []*harness.Client) (replies harness.Transcript) {
 		for _, step := range steps {
-			replies = append(replies, client.Do(step)...)
+			for _, client := range clients {
+				replies = append(replies, client.Do(step)...)
+			}
 		}
 		return replies
 	}
-
-	before := newcomer(s.behind)
-	if before.Failed() {
-		t.Fatalf("%s fails before its change: %v", what, before)
+	newcomers := func(db harness.Target, older []*harness.Client) harness.Transcript {
+		clients, replies := connect(db)
+		run(older) // which may keep their own plans
+		return append(replies, run(clients)...)
 	}
-	one, _ := connect(s.proxied)
-	other, _ := connect(s.proxied)
-	defer one.Close()
-	defer other.Close()
-	for _, client := range slices.Repeat([]*harness.Client{one, other}, 6) { // until the server has a generic plan
-		for _, step := range steps {
-			if replies := client.Do(step); replies.Failed() {
-				t.Fatalf("%s fails through the node before its change: %v", what, replies)
-			}
+
+	before := newcomers(s.behind, nil)
+	older, _ := connect(s.proxied)
+	for range 8 { // until the server has a generic plan
+		if replies := run(older); replies.Failed() {
+			t.Fatalf("%s fails before its change: %v", what, replies)
 		}
 	}
-	admin.MustQuery(t, c.change)
-	var older []*harness.Client
-	if busy {
-		older = []*harness.Client{one, other}
+	if admin.MustQuery(t, c.change); !busy {
+		older = nil
 	}
-	got, want := newcomer(s.proxied, older...), newcomer(s.behind)
-	if s.same(t, what, want, got); !place.bound && slices.Equal(before, want) {
-		t.Errorf("%s changes nothing: %v", what, want)
+	got, want := newcomers(s.proxied, older), newcomers(s.behind, nil)
+	if s.same(t, what, want, got); before.Failed() || !place.bound && slices.Equal(before, want) {
+		t.Errorf("%s does not show its change: %v", what, before)
 	}
 }
