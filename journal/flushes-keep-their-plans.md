@@ -12,7 +12,7 @@ It then planned and stamped all of its tables again. With nine triggers among 36
 | Rights to schemas and folded functions, and which policies apply | [Each acting role's groups and attributes](bugs/flush-plan-outlived-a-change-of-its-roles.md) |
 | The types of `NEW` and `OLD` | The table's version |
 | Literals under a zone or style | A backend's settings: rows whose functions may hold one share a flush only with their own zone and styles |
-| A collation, a name in a string, a view's owner, the result of an `IMMUTABLE` function | Nothing. Such a function keeps the old rule |
+| A collation, a name in a string, a view's owner, the result of an `IMMUTABLE` function | Nothing. Such a function is [planned for each flush](no-plan-outlives-a-change.md) |
 | The right to a built-in function that no text names, as one that a cast folds | [A look for any change to a function](bugs/flush-plan-outlived-the-right-to-a-cast.md) |
 
 | Option | Verdict |

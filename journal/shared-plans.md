@@ -1,5 +1,7 @@
 # Sharing plans, behind a look
 
+Its list of what a plan holds has since given way to [a stricter rule](no-plan-outlives-a-change.md).
+
 ## The problem
 
 Sharing had been [built and taken out](steady-plans.md) [three](new-names.md) [times](kept-names.md), since the server ends no plan when a namesake, an overload or a cast comes.
