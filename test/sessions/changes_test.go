@@ -150,7 +150,7 @@ func TestPlansFollowEveryKindOfChange(t *testing.T) {
 func (s *stage) playChange(t *testing.T, path planPath, place planPlace, c catalogChange, busy bool) {
 	what := c.name + " in " + place.name
 	fill := strings.NewReplacer("{}", "("+c.expression+")::text").Replace
-	sql := fill(place.sql) + " -- " + what // a form that has been refused would rest
+	sql := fill(place.sql) + " -- " + what     // a form that has been refused would rest
 	if place.name == "a read" && c.isQuery() { // by itself it may be bare
 		sql = strings.Replace(strings.Trim(c.expression, "()"), "id = 1", "id = $1", 1) + " -- " + what
 	}
