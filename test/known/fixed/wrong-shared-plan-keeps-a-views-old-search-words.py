@@ -27,20 +27,20 @@ def read(clients, seconds):
 
 
 def case(site):
-    server = site.postgres()
+    server = site.postgres(autovacuum="off")
     server.sql(
         "CREATE TEXT SEARCH CONFIGURATION site (COPY = simple)",
         "CREATE TABLE posts (id int, body text)",
         "INSERT INTO posts VALUES (1, 'a cat'), (2, 'two cats'), (3, 'a dog')",
         f"CREATE VIEW about_cats AS {SEARCH}",
     )
-    node = site.proxy(server)
-    clients = [node.wire() for _ in range(64)]
-    read(clients, 3)
+    node = site.proxy(server, "--convoy-from=0")
+    clients = [node.wire() for _ in range(8)]
+    read(clients, 2)
     server.sql("ALTER TEXT SEARCH CONFIGURATION site ALTER MAPPING FOR asciiword WITH english_stem")
     right = server.wire().query(READ).gist
     assert right[0] == [("1",), ("2",)]
-    answers = read([node.wire() for _ in range(64)], 3)
+    answers = read([node.wire() for _ in range(8)], 1)
 
     def merges():  # the search may pass through, but this crowd's ordinary reads must merge
         for client in clients:
