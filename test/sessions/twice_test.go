@@ -65,7 +65,7 @@ func TestNothingRunsTwice(t *testing.T) {
 		logs := logsAccess(s.behind.Addr)
 		changes := []string{
 			"ANALYZE unrelated", "CREATE TEMPORARY TABLE passing (); DROP TABLE passing", "CREATE OR REPLACE FUNCTION other() RETURNS int RETURN 1",
-			"ANALYZE tally", peekThat(""), peekThat(""), peekThat(logs),
+			"ANALYZE tally", peekThat(logs), "", "",
 		}
 		const call, update = "SELECT count_run(g) FROM generate_series($1::int, $1) g", "UPDATE tally SET client = client WHERE client = (SELECT $1::int)"
 		shapes := []string{ // in which # is the client
@@ -75,6 +75,19 @@ func TestNothingRunsTwice(t *testing.T) {
 		}
 		var all sync.WaitGroup
 		var changing sync.Mutex
+		var reading sync.RWMutex
+		change := func(sql string) {
+			if sql == "" { // the node cannot see a definition that comes and goes during one read
+				reading.Lock()
+				defer reading.Unlock()
+				sql = peekThat("")
+			}
+			changing.Lock()
+			defer changing.Unlock()
+			if replies := admin.Query(sql); replies.Failed() {
+				t.Errorf("%s got:\n%v", sql, replies)
+			}
+		}
 		var requests atomic.Int32
 		for i := range clients {
 			c, draw := s.proxied.Dial(t), rand.New(rand.NewPCG(1, uint64(i)))
@@ -82,18 +95,16 @@ func TestNothingRunsTwice(t *testing.T) {
 			all.Go(func() {
 				for round := 0; round < rounds && !t.Failed(); round++ {
 					if draw.IntN(3*clients) == 0 {
-						changing.Lock()
-						if replies := admin.Query(changes[draw.IntN(len(changes))]); replies.Failed() {
-							t.Errorf("a change got:\n%v", replies)
-						}
-						changing.Unlock()
+						change(changes[draw.IntN(len(changes))])
 					}
 					shape := strings.ReplaceAll(shapes[draw.IntN(len(shapes))], "#", strconv.Itoa(i))
 					if replies := c.Do(parseMessages(t, shape)); replies.Failed() {
 						t.Errorf("%s got:\n%v", shape, replies)
 					}
 					n, reader := int(requests.Add(1)), s.proxied.Dial(t) // which dblink may bind to a backend
+					reading.RLock()
 					replies := reader.Do(harness.Extended("SELECT peek($1)", n))
+					reading.RUnlock()
 					if reader.Close(); fmt.Sprint(replies.Rows()) != fmt.Sprint([]int{n}) && replies.Code() != "40001" {
 						t.Errorf("read %d got:\n%v", n, replies)
 					}
