@@ -20,7 +20,7 @@ At first the console then [waited for orphans](orphans.md) too, in case a node h
 Real Patroni found two faults. It reports a switchover before the promotion has ended, so an order now waits 5 s for a primary. And the dial that found a new primary cancelled its own reading of the order, which closed its backend.
 
 What it does not do: **it needs a primary.** Advisory locks on the standbys could carry an order through an outage, but nobody could tell who had heard it. With no primary, each console takes `PAUSE`.
-A node that has read the order just before it was written, and then stalls for half a second before it first shows itself, is not waited for. It pauses at its next check.
+A node that has read the order just before it was written, and then stalls for half a second before it first shows itself, was not waited for. It now [shows itself first](bugs/wrong-node-that-stalls-at-its-start-commits-in-a-pause-of-all.md).
 
 ## The console's login
 

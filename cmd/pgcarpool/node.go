@@ -126,6 +126,7 @@ func (n *node) assemble(cfg *config.Config, inherited map[string]legacy) (err er
 		Settings:  func() []admin.Setting { return n.cfg.Load().Settings() },
 		Ready:     func() error { return n.server.Ready() },
 		Reload:    n.reload,
+		Follows:   n.follows,
 		Mixed:     n.mixed.Load,
 		Settle:    n.settle,
 	}, n.metrics, n.log)

@@ -21,6 +21,7 @@ func (a *attempt) authenticate(ctx context.Context, login backend.Login, console
 	}
 	var remembered *findings
 	if console {
+		defer a.realm.db.CheckConsole(login.User)()
 		remembered = a.realm.console.recall(login.User)
 	}
 	if remembered != nil && a.realm.db.Down() {

@@ -102,6 +102,7 @@ func (r *realm) revoked(ctx context.Context, user string, f *findings) bool {
 	if r.db.Down() {
 		return false
 	}
+	defer r.db.CheckConsole(user)()
 	ctx, cancel := context.WithTimeout(ctx, recheckWait)
 	defer cancel()
 	revoked := r.refuses(ctx, backend.Login{Database: r.db.Home(), User: user}, f)

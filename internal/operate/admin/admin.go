@@ -70,6 +70,8 @@ type Node struct {
 	Ready     func() error // whatever its upstreams do
 	// Reload returns the names of the changed settings that need a restart.
 	Reload func() ([]string, error)
+	// Follows reports whether the node has a newer process.
+	Follows func() bool
 	// Mixed reports whether an older process is of a version that does not follow the newest.
 	Mixed func() bool
 	// Settle waits until an upgrade that has just succeeded holds for all of the node's processes.

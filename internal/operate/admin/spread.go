@@ -28,6 +28,7 @@ const (
 	anyProcess                 // it succeeds if any one does
 	newestProcess              // another's failure is a warning
 	thisProcess                // it runs in no other
+	newestAlone                // it runs only in the newest, which has all the upstreams
 )
 
 // order is a command on its way to a process.
@@ -49,7 +50,7 @@ type outcome struct {
 func (a *Admin) obey(ctx context.Context, o order) (result outcome, _ error) {
 	c := &console{admin: a, upstreams: named(a.upstreams, o.Upstream), scope: o.Upstream}
 	commands, err := parse(o.Text)
-	if err != nil || len(c.upstreams) == 0 { // this process may be older than the command, or the upstream
+	if err != nil || len(c.upstreams) == 0 || commands[0].reach == newestAlone && a.node.Follows() { // this process may be older than the command, or the upstream
 		return outcome{Absent: true}, err
 	}
 	err = a.place.Run(func() { result = c.perform(ctx, commands[0]) })
@@ -80,7 +81,7 @@ func (c *console) spread(ctx context.Context, cmd invocation) (outcome, error) {
 	if cmd.name != "UPGRADE" {
 		c.interrupt.Store(&stop)
 	}
-	if cmd.reach == thisProcess {
+	if cmd.reach == thisProcess || cmd.reach == newestAlone && !c.admin.node.Follows() {
 		return c.perform(ctx, cmd), nil
 	}
 	switch cmd.name {
@@ -169,6 +170,9 @@ func (c *console) ask(ctx context.Context, cmd invocation) (outcome, error) {
 		return outcome{}, cmd.interruption()
 	case len(answers) == 0:
 		return outcome{}, errors.Join(err, errors.New("the node is shutting down"))
+	}
+	if cmd.reach == newestAlone && answers[0].Reply.Absent {
+		return outcome{}, errors.New("the node is being upgraded; send the command on a new connection")
 	}
 	return join(cmd.command, answers), nil
 }

@@ -19,12 +19,9 @@ func (a *Admin) Switches() map[string]Switches {
 	return all
 }
 
-// SetSwitches takes a predecessor's, before the first client.
-func (a *Admin) SetSwitches(upstream string, set Switches) {
+// SetDisabled takes a predecessor's, before the first client.
+func (a *Admin) SetDisabled(upstream string, tables []string) {
 	for _, u := range named(a.upstreams, upstream) {
-		u.switchMerging(func([]string) []string { return slices.Compact(slices.Sorted(slices.Values(set.Disabled))) })
-		if set.Paused {
-			u.Backends.Hold()
-		}
+		u.switchMerging(func([]string) []string { return slices.Compact(slices.Sorted(slices.Values(tables))) })
 	}
 }

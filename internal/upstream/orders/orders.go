@@ -2,20 +2,19 @@
 //
 // Nodes share nothing but the server, so an order is kept there: as a setting of the proxy's role in template0, where nobody logs in.
 // Any role may write its own, and it outlasts a restart and a failover. Each process reads it before it uses a primary and at each
-// health check, and takes an advisory lock once it has obeyed. See journal/acting-in-an-outage.md.
+// health check, and takes an advisory lock once it has obeyed. See journal/acting-in-an-outage.md and journal/orders.md.
 package orders
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
-	"strconv"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
@@ -39,24 +38,26 @@ func parse(setting string) (o order) {
 	return o
 }
 
-// key is the two integers of the advisory lock that says that o has been obeyed.
-func (o order) key() string { return "1885823842, " + strconv.FormatInt(o.at%(1<<31), 10) }
+// key is the second integer of the advisory lock that says that o has been obeyed.
+func (o order) key() int64 { return o.at % (1 << 31) }
 
 const (
+	// readSQL takes the role's name, or "" for the backend's own. Only template0 has an order, under whatever OID.
 	readSQL = `SELECT pg_catalog.unnest(setconfig) FROM pg_catalog.pg_db_role_setting
-WHERE pg_catalog.oideq(setdatabase, 4) AND pg_catalog.oideq(setrole, pg_catalog.to_regrole(pg_catalog.quote_ident(SESSION_USER)))`
+WHERE pg_catalog.oideq(setrole, pg_catalog.to_regrole(pg_catalog.quote_ident(COALESCE(NULLIF($1, ''), SESSION_USER))))`
 	impatientSQL = "SELECT FROM pg_catalog.set_config('lock_timeout', '10', true) LIMIT 1 OFFSET 1"
 
 	// A standby that is away must not hold an order up.
 	writeSQL = "BEGIN READ WRITE; " + backend.Alike + `SET LOCAL synchronous_commit = local;
 ALTER ROLE SESSION_USER IN DATABASE template0 SET application_name = '%s'; COMMIT`
 
-	obeyedSQL = "SELECT pg_catalog.pg_try_advisory_lock_shared(%s)"
-	// pendingSQL names the processes of which no backend has that lock, by their instance and address.
-	pendingSQL = backend.Alike + `SELECT split_part(application_name, ' ', 4) || ' from ' || COALESCE(min(host(client_addr)), 'a socket') || ', server process ' || min(a.pid)
-FROM pg_stat_get_activity(NULL) a LEFT JOIN pg_lock_status() l ON l.pid = a.pid AND l.locktype = 'advisory' AND (l.classid, l.objid, l.objsubid) = (%s, 2)
-WHERE starts_with(application_name, '` + backend.NodePrefix + `') AND usesysid = to_regrole(quote_ident(SESSION_USER))
-GROUP BY split_part(application_name, ' ', 4) HAVING count(l.pid) = 0`
+	// obeyedSQL falls back on a key that no other role could have taken ahead.
+	obeyedSQL = "SELECT pg_catalog.pg_try_advisory_lock_shared(1885823842, %[1]d) OR pg_catalog.pg_try_advisory_lock_shared(%[2]d, %[1]d)"
+
+	nameSQL = "SELECT pg_catalog.set_config('application_name', $1, false)"
+
+	// linkPrefix begins the name of an own backend that the census has not named. The fourth word of either is the process's instance.
+	linkPrefix = "pgcarpool link of "
 )
 
 // Pool is what a Follower steers.
@@ -67,6 +68,11 @@ type Pool interface {
 	SuspectOrphans()
 	Hurry()
 	Node() *share.Node
+	Context() context.Context
+	Paused() bool
+	PausedSince() time.Time
+	Deaf() bool
+	StandIn(context.Context, func(c *backend.Conn, spare bool))
 }
 
 // Follower obeys orders for one process, and gives them. It is safe for concurrent use.
@@ -77,13 +83,20 @@ type Follower struct {
 	pool  Pool
 
 	mu      sync.Mutex
-	heard   bool // it has read the server's order, or that there is none
+	heardOn place  // where it has last read the order, or that there is none
+	givenOn string // the cluster of latest
 	latest  order
 	obeyed  order
 	shownOn *backend.Conn   // has the lock for obeyed
 	stands  context.Context // until an order follows latest
 	stop    context.CancelFunc
 	turn    sync.Mutex // held while one is obeyed
+}
+
+// place is one run of a primary. The zero value is none.
+type place struct {
+	system     string
+	generation uint64
 }
 
 // NewFollower must come before the first dial, which then waits for Steer.
@@ -99,38 +112,98 @@ func NewFollower(hosts *primary.Upstream, log *slog.Logger) *Follower {
 func (f *Follower) Steer(pool Pool) {
 	f.pool = pool
 	close(f.wired)
+	if !f.hosts.Config().Standby {
+		go f.watch(pool.Context())
+	}
 }
 
 // listen takes one of the proxy's own backends on the primary. What it cannot read or show now, a later check does.
+// The backend shows the process before it reads, so an order is either read here or waits for this process.
 func (f *Follower) listen(ctx context.Context, c *backend.Conn) {
 	<-f.wired
-	rows, err := c.QueryPreparedBehind(ctx, []string{impatientSQL}, readSQL)
+	if name := c.Param(settings.ApplicationName); !share.IsNodeName(name) && !strings.HasPrefix(name, linkPrefix) {
+		_, _ = c.Query(ctx, nameSQL, linkPrefix+f.pool.Node().Instance())
+	}
+	rows, err := c.QueryPreparedBehind(ctx, []string{impatientSQL}, readSQL, "")
 	if err != nil {
 		return
 	}
-	var found order
-	if i := slices.IndexFunc(rows, func(row []string) bool { return parse(row[0]) != order{} }); i >= 0 {
-		found = parse(rows[i][0])
+	if lost, is := f.hear(latestIn(rows), c); is {
+		if _, err := c.Script(ctx, fmt.Sprintf(writeSQL, lost)); err != nil { // as when another node writes it too
+			_, _ = c.Script(ctx, "ROLLBACK")
+		}
 	}
-	if obeyed, show := f.hear(found, c); show {
-		_, _ = c.Query(ctx, fmt.Sprintf(obeyedSQL, obeyed.key()))
+	f.mu.Lock()
+	obeyed, shown := f.obeyed, f.shownOn == c
+	f.shownOn = c
+	if f.mu.Unlock(); obeyed != (order{}) && !shown {
+		_, _ = c.Query(ctx, fmt.Sprintf(obeyedSQL, obeyed.key(), rand.Int32()))
 	}
 }
 
-// hear returns the order that c is to show as obeyed, if any.
-func (f *Follower) hear(found order, c *backend.Conn) (obeyed order, show bool) {
+// latestIn takes the rows of readSQL.
+func latestIn(rows [][]string) (found order) {
+	for _, row := range rows {
+		if o := parse(row[0]); o.at > found.at {
+			found = o
+		}
+	}
+	return found
+}
+
+// hear takes what a backend has read. It returns the latest order if that is to be written again, since a successor of its primary lacks it.
+func (f *Follower) hear(found order, c *backend.Conn) (lost order, isLost bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	here := place{f.hosts.System(), c.Generation}
+	defer func() { f.heardOn = here }()
 	switch {
-	case found.at <= f.latest.at: // a successor may lack the last
-	case !f.heard && !found.pauses: // it is from before this process, whose predecessor may have been paused since
-		f.latest, f.obeyed = found, found
+	case found.at <= f.latest.at:
+		stands := f.latest.pauses && f.pool.Paused() || !f.latest.pauses && found.pauses
+		return f.latest, found != f.latest && stands && f.givenOn == here.system
+	case !found.pauses && here != f.heardOn && !f.endsPause(found, here):
+		f.latest, f.obeyed, f.shownOn = found, found, nil
 	default:
 		f.begin(found)
 	}
-	show = f.obeyed != order{} && f.shownOn != c
-	f.heard, f.shownOn = true, c
-	return f.obeyed, show
+	f.givenOn = here.system
+	return order{}, false
+}
+
+// endsPause reports whether a RESUME that is found on first meeting a primary can have been meant for the present pause. It needs f.mu.
+func (f *Follower) endsPause(resume order, here place) bool {
+	return f.latest.pauses || f.heardOn != place{} && f.heardOn.system == here.system && resume.at > f.pool.PausedSince().UnixMicro()
+}
+
+// Progress is how far a process has followed the orders. It is shared with other versions.
+type Progress struct {
+	System        string
+	Heard, Obeyed int64
+	Pauses        bool // the one that it has obeyed
+}
+
+// Progress must be read ahead of whether the process is paused.
+func (f *Follower) Progress() Progress {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return Progress{f.heardOn.system, f.latest.at, f.obeyed.at, f.obeyed.pauses}
+}
+
+// Succeed takes whether a predecessor was paused, and how far it had got, if it says that. Its state holds, but for an order that it had yet to follow.
+func (f *Follower) Succeed(paused bool, was *Progress) {
+	f.mu.Lock()
+	resumed := was != nil && !f.latest.pauses && f.latest.at > was.Obeyed && (was.Pauses || was.System == f.heardOn.system)
+	exempt := !paused && was != nil && f.latest.pauses && f.latest.at == was.Heard // an operator has resumed this node alone
+	if paused && !resumed {
+		f.pool.Hold()
+	} else if exempt {
+		f.stop()
+		f.stands, f.stop = context.WithCancel(context.Background())
+	}
+	stands := f.stands
+	if f.mu.Unlock(); exempt {
+		_ = f.obey(stands, order{}) // it fails only if another order has come
+	}
 }
 
 // begin needs f.mu.
@@ -168,81 +241,4 @@ func (f *Follower) obey(ctx context.Context, o order) (err error) {
 		f.pool.Resume()
 	}
 	return err
-}
-
-const (
-	// patience is for the other nodes, beyond the time that this one has taken.
-	patience     = 15 * time.Second
-	pollInterval = 25 * time.Millisecond
-)
-
-// Give writes an order, and returns once every process that the primary shows has obeyed it.
-func (f *Follower) Give(ctx context.Context, pauses bool) error {
-	c, err := f.dial(ctx)
-	if err != nil {
-		e := wire.Errorf("57P03", "an order for all nodes goes through the primary: %v", err)
-		e.Hint = "Send PAUSE or RESUME to each node."
-		return e
-	}
-	defer c.Quit()
-	f.mu.Lock()
-	o := order{pauses, max(time.Now().UnixMicro(), f.latest.at+1)}
-	f.mu.Unlock()
-	if _, err := c.Script(ctx, fmt.Sprintf(writeSQL, o)); err != nil {
-		return err
-	}
-	f.listen(ctx, c)
-	if err := f.await(ctx, c, o); err != nil || !pauses {
-		return err
-	}
-	if f.pool.Node().PeerHasLeft(ctx) { // otherwise any busy direct client would fail the order
-		f.pool.SuspectOrphans()
-	}
-	f.mu.Lock()
-	stands, latest := f.stands, f.latest
-	f.mu.Unlock()
-	if latest != o {
-		return errOverruled
-	}
-	stands, stop := context.WithCancel(stands)
-	defer stop()
-	defer context.AfterFunc(ctx, stop)()
-	return f.obey(stands, o)
-}
-
-// dial waits a little for a primary, since a tool may report a switchover before the promotion has ended.
-func (f *Follower) dial(ctx context.Context) (*backend.Conn, error) {
-	const wait = 5 * time.Second
-	for began := time.Now(); ; time.Sleep(primary.RecoveryInterval) {
-		c, err := f.hosts.Dial(ctx, f.hosts.Own(), backend.Own)
-		if err == nil || ctx.Err() != nil || time.Since(began) > wait {
-			return c, err
-		}
-	}
-}
-
-var errOverruled = wire.Errorf("57014", "another order for all nodes has followed")
-
-func (f *Follower) await(ctx context.Context, c *backend.Conn, o order) error {
-	given, since := time.Now(), time.Now()
-	for tick := time.Tick(pollInterval); ; <-tick {
-		rows, err := c.Script(ctx, fmt.Sprintf(pendingSQL, o.key()))
-		f.mu.Lock()
-		latest, obeyed := f.latest, f.obeyed
-		f.mu.Unlock()
-		switch {
-		case err != nil:
-			return err
-		case latest.at > o.at:
-			return errOverruled
-		case obeyed != o && time.Since(given) < 4*patience:
-			since = time.Now()
-		case obeyed == o && len(rows) == 0 && time.Since(given) > primary.CheckInterval: // a node that was just starting has shown itself by then
-			return nil
-		case time.Since(since) > patience:
-			e := wire.Errorf("55000", "some nodes have not obeyed; the order stands, and sending it again waits for them again")
-			e.Detail = "They may be stopped, cut off or of an older version: " + strings.Join(slices.Concat(rows...), "; ")
-			return e
-		}
-	}
 }

@@ -72,6 +72,7 @@ type Pool struct {
 	senderLogins int                      // see enterLogin
 	readers      map[string]backend.Login // by database; see Reader
 	replacing    map[*logins.Account]bool // see replacePinned
+	consoles     map[string]int           // the logins to the console that are being checked, by their roles
 
 	calm                context.Context // ends with the primary's generation, and when an outage begins
 	endCalm             context.CancelFunc
@@ -93,6 +94,7 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	p.calm, p.endCalm = context.WithCancel(p.ctx)
 	p.orphans.Store(gate.SuspectOrphans(config.OrphanWait)) // the node may have been restarted
 	p.node = share.NewNode(config.Limits(), p.queryOwnPrepared, log)
+	p.consoles = map[string]int{}
 	p.ledger = ledger.New(&p.gate, p.dialWrites, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	p.accounts = logins.NewAccounts(p.ledger, logins.Effects{Step: p.step, Later: p.later, Vet: p.vetSoon}, log)
 	upstream.SetAudience(p.audience)

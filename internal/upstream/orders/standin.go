@@ -1,0 +1,68 @@
+package orders
+
+import (
+	"context"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
+)
+
+// A node goes on serving while the server refuses its own login, or is full. It then reads the order on a backend of some client's
+// login, which any role may. That backend has this name until the node has paused, so that the order waits for it.
+const standInPrefix = "pgcarpool standing in "
+
+const standInInterval = primary.CheckInterval / 2
+
+func (f *Follower) watch(ctx context.Context) {
+	for tick := time.Tick(standInInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		if f.pool.Deaf() {
+			f.pool.StandIn(ctx, func(c *backend.Conn, spare bool) { f.standIn(ctx, c, spare) })
+		}
+	}
+}
+
+// standIn keeps c for as long as it is needed, if the clients can spare it.
+func (f *Follower) standIn(ctx context.Context, c *backend.Conn, spare bool) {
+	ask := func(do func(context.Context) error) bool {
+		ctx, cancel := context.WithTimeout(ctx, f.hosts.Config().ConnectTimeout)
+		defer cancel()
+		return do(ctx) == nil
+	}
+	hear := func(ctx context.Context) error {
+		rows, err := c.Query(ctx, readSQL, f.hosts.Own().User)
+		if err == nil {
+			f.hear(latestIn(rows), c)
+		}
+		return err
+	}
+	if !spare || f.hasPaused() {
+		ask(hear)
+		return
+	}
+	name := func(ctx context.Context) error {
+		_, err := c.Query(ctx, nameSQL, standInPrefix+f.pool.Node().Instance())
+		return err
+	}
+	unname := func(ctx context.Context) error {
+		_, err := c.Script(ctx, "RESET application_name")
+		return err
+	}
+	for named := ask(name); named && ask(hear) && f.pool.Deaf() && !f.hasPaused(); {
+		time.Sleep(standInInterval)
+	}
+	if !ask(unname) {
+		c.Close()
+	}
+}
+
+func (f *Follower) hasPaused() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.obeyed.pauses && f.obeyed == f.latest && f.pool.Paused()
+}

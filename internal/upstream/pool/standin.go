@@ -1,0 +1,52 @@
+package pool
+
+import (
+	"context"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
+)
+
+// Deaf reports whether the primary answers, and yet the node has no backend of its own there, nor can it open one.
+func (p *Pool) Deaf() bool {
+	p.mu.Lock()
+	defer p.unlock()
+	own := p.ledger.Group(ledger.Key{Database: p.Own().Database, User: p.Own().User, Own: true})
+	_, full := p.ledger.Full()
+	return !p.gate.Down() && !p.gate.Closed() && (full || own != nil && own.Refusal() != nil || p.monitor.Health() != nil) &&
+		!p.ledger.Has(func(s *ledger.Slot) bool { return s.Kind() == backend.Own && s.Conn() != nil && s.Works() })
+}
+
+// StandIn runs use on a backend of the clients' login that has the most, if it can get one. spare says that they have another.
+func (p *Pool) StandIn(ctx context.Context, use func(c *backend.Conn, spare bool)) {
+	var login backend.Login
+	most := 0
+	p.mu.Lock()
+	_, full := p.ledger.Full()
+	for a := range p.accounts.All() {
+		if g := a.Group(); !g.Key().Own && a.Count() > 0 && len(g.Slots()) > most {
+			login, most = backend.Login{Database: g.Key().Database, User: g.Key().User, Defaults: a.Defaults()}, len(g.Slots())
+		}
+	}
+	if p.unlock(); most == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.connectTimeout())
+	defer cancel()
+	want := Request{Class: Lookup, Login: login}
+	if most == 1 && full { // no other may open
+		want.lenders = ledger.SessionLenders
+	}
+	lease, err := p.Acquire(ctx, want)
+	if err != nil {
+		return
+	}
+	defer lease.Release()
+	if lease.Conn.Lent = true; lease.Conn.Configure(ctx, settings.Set{}) == nil {
+		use(lease.Conn, locked(p, func() bool { return lease.slot.Kind() == backend.Internal && !lease.slot.IsLast() }))
+	}
+}
+
+// Context ends when the pool is closed.
+func (p *Pool) Context() context.Context { return p.ctx }
