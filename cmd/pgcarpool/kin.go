@@ -7,6 +7,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/operate/upgrade"
 	"github.com/pgcarpool/pgcarpool/internal/session/signal"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/share"
 )
 
@@ -41,7 +42,12 @@ func askKin[Reply any](ctx context.Context, p *upgrade.Process, topic string, re
 }
 
 func (u *upstream) joinKin(p *upgrade.Process, all []*upstream) {
+	var hosts []*primary.Upstream
+	for _, sibling := range all {
+		hosts = append(hosts, sibling.hosts)
+	}
 	u.siblings = all
+	u.hosts.SetSiblings(hosts)
 	u.pool.Node().SetSiblings(u.instances())
 	upgrade.Handle(p, yieldTopic+u.name, func(_ context.Context, plea pool.Plea) (bool, error) { return u.pool.Yield(plea), nil })
 	u.pool.SetKin(func(ctx context.Context, plea pool.Plea) bool {

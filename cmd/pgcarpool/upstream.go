@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"log/slog"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -60,8 +61,8 @@ func (n *node) newUpstream(cfg *config.Config, among int, inherited map[string]l
 	}
 	if u.orders.Steer(u.pool); cfg.Backend.Standby {
 		promauto.With(u.metrics).NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "pgcarpool_standby_lag_seconds", Help: "How long ago the primary's log passed what the standby in use has replayed.",
-		}, func() float64 { return u.hosts.Lag().Seconds() })
+			Name: "pgcarpool_standby_lag_seconds", Help: "How long ago the standby in use was last known to have all of the primary's commits.",
+		}, u.hosts.LagSeconds)
 	}
 	u.pool.Introduce(n.cancels, cfg.Advertised())
 	n.cancels.Consult(u.pool.Node())
@@ -83,7 +84,7 @@ func (u *upstream) prepareReload(cfg *config.Config, sameRoutes bool) (apply fun
 	hosts, err := u.hosts.Reread(cfg.Backend)
 	if err == nil && hosts.DropsPrimary() && !sameRoutes { // clients would reach the old names on the new host
 		err = errors.New("upstream: it cannot change together with databases or standby; restart the node")
-	} else if err == nil {
+	} else if err == nil && !u.mayFollowAMove() {
 		err = u.pool.VetHosts(hosts)
 	}
 	if err != nil {
@@ -97,6 +98,15 @@ func (u *upstream) prepareReload(cfg *config.Config, sameRoutes bool) (apply fun
 		u.pool.Reload(cfg.Pool)
 		u.sessions.Reload(cfg.Session)
 	}, err
+}
+
+// mayFollowAMove reports whether this upstream has standbys of a cluster that another has left, or whose primary is paused. An order for all nodes does not pause it too.
+func (u *upstream) mayFollowAMove() bool {
+	system := u.hosts.System()
+	return u.hosts.Config().Standby && slices.ContainsFunc(u.siblings, func(sibling *upstream) bool {
+		m := sibling.hosts.Memory()
+		return !sibling.hosts.Config().Standby && (m.System == system && sibling.pool.Paused() || slices.Contains(m.Left, system))
+	})
 }
 
 // recall takes what a predecessor knows of the upstream's hosts, under whatever name, or else of its name.

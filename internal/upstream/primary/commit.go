@@ -60,9 +60,10 @@ func (r Report) lacks(c Commit) bool {
 type outcome byte
 
 const (
-	committed outcome = 'c'
-	aborted   outcome = 'a' // or it has not begun
-	untold    outcome = '?'
+	committed  outcome = 'c'
+	inProgress outcome = 'i'
+	aborted    outcome = 'a' // or it has not begun
+	untold     outcome = '?'
 )
 
 // Outcomes is how a server's latest transactions stand. It is zero if the server does not tell.

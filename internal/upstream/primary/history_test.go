@@ -51,7 +51,7 @@ func TestStandbysReceiptFromTheNextRunHidesNoEarlierOne(t *testing.T) {
 	} {
 		var rs receipts
 		for _, r := range c.taken {
-			rs = rs.with(r, mostReceipts)
+			rs = rs.with(r)
 		}
 		if _, got := rs.within(recovered, born); got != c.want {
 			t.Errorf("%s: %v", name, got)

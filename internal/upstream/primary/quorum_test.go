@@ -30,11 +30,18 @@ type modelRecord struct {
 	time int
 }
 
-const firstXID, recordSize = 3, 100
+const firstXID, recordSize = 3, 100_000
 
 type modelLog []modelRecord
 
-func (l modelLog) end() uint64 { return uint64(1+len(l)) * recordSize }
+// end makes records of unlike lengths, so that two branches seldom end at the same place.
+func (l modelLog) end() uint64 {
+	end := uint64(recordSize)
+	for _, r := range l {
+		end += recordSize + uint64(r.time)*7919%99991
+	}
+	return end
+}
 
 func (l modelLog) next() uint64 {
 	next := uint64(firstXID)
@@ -160,7 +167,7 @@ func (f *failover) check() {
 
 func (f *failover) standby(i int, received, applied modelLog) Report {
 	address := string(rune('b' + i))
-	return Report{Run: Run{Place{address, "home", 1}, address}, State: Standby, Asked: f.now, LSN: received.end(), Replay: applied.replay(received), Outcomes: applied.outcomes('i'), Streams: true}
+	return Report{Run: Run{Place{address, "home", 1}, address}, State: Standby, Asked: f.now, LSN: received.end(), Replay: applied.replay(received), Outcomes: applied.outcomes(inProgress), Streams: true}
 }
 
 func (f *failover) standbyNow(i int) Report {

@@ -22,7 +22,7 @@ func (u *Upstream) noteStandbys(reports []Report) {
 	h, m := &u.history, u.memory
 	for _, r := range slices.SortedFunc(slices.Values(reports), func(a, b Report) int { return cmp.Compare(b.LSN, a.LSN) }) {
 		if h.hasFed(m, r) && 0 < m.Seen.floor() && m.Seen.floor() <= r.LSN {
-			h.received = h.received.with(receipt{r.Started, r.Settled, r.LSN, r.Answered}, mostReceipts)
+			h.received = h.received.with(receipt{r.Started, r.Settled, r.LSN, r.Answered})
 		}
 	}
 }
@@ -35,7 +35,7 @@ func (h *history) hasFed(m Memory, r Report) bool {
 
 const mostReceipts = 64
 
-// receipt is how much of the log a standby had at one time.
+// receipt is how much of the log a server had at one time.
 type receipt struct {
 	standby string // its Started, where that matters
 	settled uint64 // likewise; see Report
@@ -46,14 +46,14 @@ type receipt struct {
 // receipts are in the order of the log.
 type receipts []receipt
 
-func (rs receipts) with(r receipt, most int) receipts {
+func (rs receipts) with(r receipt) receipts {
 	if len(rs) > 0 && r.lsn <= rs[len(rs)-1].lsn {
 		if last := &rs[len(rs)-1]; r.lsn == last.lsn && r.standby == last.standby { // it may have replayed more of that
 			last.settled = max(last.settled, r.settled)
 		}
 		return rs
 	}
-	return append(rs[max(0, len(rs)-most+1):], r)
+	return append(rs[max(0, len(rs)-mostReceipts+1):], r)
 }
 
 // within returns the most that a standby had from the run before one that began at born, if that has recovered as much, up to lsn.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -37,9 +38,10 @@ type Upstream struct {
 	posts      sync.Map // by address; see lookAt
 
 	// These are for Config.Standby.
-	trail trail
-	lag   atomic.Int64
-	lags  atomic.Bool // the standby in use must be chosen anew
+	trails   trails
+	siblings atomic.Pointer[[]*Upstream] // see SetSiblings
+	lag      atomic.Pointer[time.Duration]
+	lags     atomic.Bool // the standby in use must be chosen anew
 
 	blindToLoss sync.Once  // for a warning
 	choosing    sync.Mutex // held from a call of Choose until its outcome is in force

@@ -55,7 +55,6 @@ type answer struct {
 	seals   seals
 	vouched Heritage        // what a standby has shown it to have; see awaitStandby
 	commits map[uint64]bool // see askCommits
-	replay  replay          // of a standby
 	nodes   uint64          // that use it, if the upstream wants one
 	conn    *backend.Conn
 	err     error
@@ -76,9 +75,13 @@ func (u *Upstream) visit(ctx context.Context, address string, by caller) answer 
 	if a.conn, a.err = conn, err; err != nil && (!errors.Is(err, backend.ErrNotPrimary) || a.Started == "") {
 		a.Report = blank
 	}
-	switch m := u.Memory(); {
-	case err != nil && ctx.Err() != nil:
+	if err != nil && ctx.Err() != nil {
 		a.State = Unasked
+		return a
+	} else if a.State != Writable && by.kind == backend.Own {
+		u.trails.noteLoss(address)
+	}
+	switch m := u.Memory(); {
 	case address != m.Address || by.kind != backend.Own:
 	case backend.IsTimeout(err):
 		u.silent.Store(true)
@@ -125,7 +128,7 @@ func (u *Upstream) read(c *backend.Conn, a *answer, by caller) (err error) {
 	u.mu.Unlock()
 	switch {
 	case unwanted != nil && u.Config().Standby:
-		u.followPrimary(c)
+		u.followPrimary(c, a.Address)
 		return unwanted
 	case unwanted != nil && appointed != nil:
 		return unwanted
@@ -146,8 +149,8 @@ func (u *Upstream) read(c *backend.Conn, a *answer, by caller) (err error) {
 	} else if row := q.ask(nodesSQL, 1); row != nil {
 		a.nodes = q.number(row[0])
 	}
-	if a.State == Standby {
-		a.replay = parseReplay(q.ask(replaySQL, 2))
+	if u.Config().Standby {
+		u.followStandby(&q, a.Place)
 	}
 	own := by.login.User == u.Own().User && by.login.Database == u.Own().Database
 	if a.State == Writable {
@@ -195,6 +198,13 @@ func (q *questions) moment(sql string) time.Time {
 	return time.Time{}
 }
 
+func (q *questions) readReplay() Replay {
+	if row := q.ask(replayedSQL, 3); row != nil {
+		return Replay{q.number(row[0]), q.number(row[1]), row[2]}
+	}
+	return Replay{}
+}
+
 func (q *questions) readLog(a *answer) {
 	sql := writtenSQL
 	if a.State == Standby {
@@ -204,9 +214,7 @@ func (q *questions) readLog(a *answer) {
 		}
 		a.Outcomes = parseOutcomes(q.ask(outcomesSQL, 2)) // likewise
 	}
-	if row := q.ask(replayedSQL, 3); row != nil {
-		a.Replay = Replay{q.number(row[0]), q.number(row[1]), row[2]}
-	}
+	a.Replay = q.readReplay()
 	if row := q.ask(sql, 2); row != nil {
 		a.Timeline, a.LSN = q.number(row[0]), q.number(row[1])
 	}
