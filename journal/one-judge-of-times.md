@@ -41,12 +41,17 @@ Its guard may be on another node. A trial gave every stamp its arrival, but then
 So a stamp does as it would directly. Behind a lock it keeps its time, and after a pause or stall it has its flush's. If it meets a lock after a pause, it has the time of that meeting.
 A column that this node has seen compared still gets the arrival in any case.
 
+## A second run has a later time
+
+A row that failed in a flush ran again as its client's text. So a duplicate got past its key, and a cancelled write beat a newer one. Now a held row with its time of arrival gets its verdict from a patient flush, which
+passes on a duplicate's error and a cancel. After any other error its hold still counts, so one that is at risk may get 40001 in place of that error. A unit's duplicate still runs again.
+
 ## An even queue
 
 No proxy can set back a transaction's time. Under a key in seconds, a reading that waits 0.3 s may take the next one's key, and equal holds do not prevent that.
 So a write is refused if a half second of the server's clock has turned during its hold. The client's own backend reads that clock, at most about once a second for a node.
 In the trial that raised the refusals of such inserts, with 150 clients on 16 backends, from 0.9% to about 5%. It is not applied to columns that keep some decimals, where any wait changes the key.
-At first it also refused a lone client's first write on a new node. So a hold of under 100 ms counts only if somebody has queued meanwhile.
+At first it also refused a lone client's first write on a new node. So a hold below `max-hold` counts for this only if somebody has queued meanwhile.
 
 ## What is left
 

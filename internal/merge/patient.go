@@ -17,9 +17,11 @@ import (
 // cancelInterval is how often such a flush is cancelled until it ends. A cancel that comes between two statements does nothing.
 const cancelInterval = 50 * time.Millisecond
 
-// waitsInFlush reports whether a blocked row should.
-func (r *row) waitsInFlush() bool {
-	return r.outcome == Blocked && r.AtArrival() && !r.anyRow(func(r *row) bool { return r.suspect || r.shape.table.stale.Load() })
+// waitsInFlush reports whether a blocked row should. A transaction_timeout ends the client's session, so only that can wait under one.
+func (c *Client) waitsInFlush() bool {
+	r := &c.row
+	return r.outcome == Blocked && r.AtArrival() && (c.request.Proof == nil || !c.request.Proof.LimitsTransactions()) &&
+		!r.anyRow(func(r *row) bool { return r.suspect || r.shape.table.stale.Load() })
 }
 
 // flushPatiently waits for a backend for at most patience. If that has not run out, it reports true and sets c.result.
@@ -90,7 +92,7 @@ func (c *Client) runPatiently(ctx context.Context, l pooledLease, lane pool.Tabl
 	}
 }
 
-// judgePatient returns the outcome of a patient flush that has taken so long. Only its client's own text may show that the row is bad.
+// judgePatient returns the outcome of a patient flush that has taken so long. Its client's own text shows most errors.
 func (c *Client) judgePatient(result *flush.Result, took time.Duration) Outcome {
 	e, r := c.engine, &c.row
 	passed := func(code string, timeout time.Duration) bool {
@@ -100,6 +102,7 @@ func (c *Client) judgePatient(result *flush.Result, took time.Duration) Outcome 
 		r.unbound = result.Unbound
 		return r.refuse(with)
 	}
+	own, _ := errors.AsType[*wire.Error](result.Err)
 	switch r.ranAlone = true; {
 	case result.End == batch.Uncertain:
 		e.log.Warn("a row that waited for a lock has an uncertain outcome", "table", r.shape.Plan.Table.QualifiedName(), "error", wire.Redact(result.Err))
@@ -110,17 +113,15 @@ func (c *Client) judgePatient(result *flush.Result, took time.Duration) Outcome 
 		return refuse(stopLockedOut.Err)
 	case passed(wire.CodeCancelled, c.request.StatementTimeout):
 		return refuse(stopTimedOut.Err)
-	case wire.HasCode(result.Err, wire.CodeCancelled) && !r.anyRow(func(r *row) bool { return r.shape.Plan.Code != nil }): // by an operator
-		return refuse(stopCancelled.Err)
-	case wire.HasCode(result.Err, wire.CodeDeadlock):
-		own, _ := errors.AsType[*wire.Error](result.Err)
+	case wire.HasCode(result.Err, wire.CodeCancelled), wire.HasCode(result.Err, wire.CodeDeadlock): // the first by an operator, or by its code
 		return refuse(&wire.Error{Severity: own.Severity, Code: own.Code, Message: own.Message, Detail: own.Detail, Hint: own.Hint})
+	case r.unit == nil && r.shape.Plan.AtArrival && own != nil && flush.IsDuplicate(own): // with a later time it could get past the key
+		return refuse(own)
 	case result.End == batch.RolledBack && result.Cause == batch.TableChanged:
 		r.blamed().shape.table.record(result.Err, e.now())
 		return replan
 	case result.End == batch.RolledBack && result.Cause == batch.NoFault:
 		return replan
 	}
-	c.heldSince = e.now() // or a refusal for being late would hide its error
 	return Replay
 }

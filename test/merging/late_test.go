@@ -288,3 +288,19 @@ func TestStampThatWaitsForALockKeepsItsTime(t *testing.T) {
 		}, usersMaxHold)
 	})
 }
+
+// With a later time it would get past the key, and take that of the next reading.
+func TestHeldDuplicateUnderARoundedKeyIsRefused(t *testing.T) {
+	const insert = "INSERT INTO t (k, v) VALUES ($1, $2)"
+	eachStage(t, []string{"CREATE TABLE t (k int, v int, at timestamptz DEFAULT date_trunc('second', now()), PRIMARY KEY (k, at))"}, func(t *testing.T, s *stage) {
+		s.warmState(insert)
+		for k := range 2 { // the first turns a guard on
+			since := s.admin("SELECT date_trunc('second', now())")[0]
+			resume := s.pausedWith(s.proxied().Dial(t), stateRow(insert, k, 1))
+			s.admin(fmt.Sprintf("INSERT INTO t SELECT %d, 0, generate_series('%s', now() + '0.1 s', '1 s')", k, since))
+			time.Sleep(1200 * time.Millisecond) // the stimulus
+			expect(t, resume(), "23505")
+		}
+		s.expectNone("a duplicate is stored", "t WHERE v = 1")
+	}, usersMaxHold)
+}

@@ -94,6 +94,14 @@ func (e *Env) Watch(p *login.Profile) {
 	}
 }
 
+// LimitsTransactions reports whether the session has a transaction_timeout.
+func (e *Env) LimitsTransactions() bool {
+	if value, set := e.Settings.Get("transaction_timeout"); set {
+		return value != "0"
+	}
+	return e.Watched.TransactionTimeout > 0
+}
+
 // ExitsOnError reports whether a server would end the session at any error.
 func (e *Env) ExitsOnError() bool {
 	value, set := e.Settings.Get(exitOnError)
