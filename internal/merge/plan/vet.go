@@ -104,6 +104,9 @@ func (b *builder) vetTable() {
 		b.note(b.vetStored(e, 0))
 	}
 	b.vetKept()
+	if e := b.Names.KeptUnlisted(); e != nil {
+		b.note(refuse(hintResult, "%s computes a constant from the catalog, and a backend keeps it for all clients", e.Place))
+	}
 	b.plan.Unlisted = b.Names.HoldsUnlisted(b.Table)
 }
 

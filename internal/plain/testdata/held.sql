@@ -128,3 +128,9 @@ CREATE OR REPLACE FUNCTION label(k int, t text) RETURNS text IMMUTABLE LANGUAGE 
 ? KeepsStyle | INSERT INTO labelled VALUES (1)
 CREATE OR REPLACE FUNCTION label(k int, t text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT t || int4send(7)::text';
 ? KeepsStyle | INSERT INTO labelled VALUES (1)
+
+-- And a text search for constant words in a domain's check.
+CREATE DOMAIN stem AS text CHECK (VALUE = ANY (tsvector_to_array(to_tsvector('english', 'cats'))));
+CREATE DOMAIN searchable AS text CHECK (length(to_tsvector('english', VALUE)) > 0);
+? KeepsPath | SELECT 'cat'::stem
+? -KeepsPath | SELECT 'cat'::searchable
