@@ -9,3 +9,5 @@ Case: `loss-write-that-is-sent-again-gets-a-later-time-and-beats-a-newer-one`. F
 **Fix.** No block is opened again, and a write outside a block gets no guard. So no write's `now()` moves, and none is refused for it.
 
 **Test.** The case, in test/known/fixed.
+
+Under default limits on a starved machine, the original case can get 40001 in its warm-up. That is the refusal of a write that has waited for its first backend (`max-hold`), and no second try.
