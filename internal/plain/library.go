@@ -39,9 +39,6 @@ var (
 	}
 )
 
-// KnownExtensions returns a pattern, which the server reads alike, for the names of those whose code is known.
-func KnownExtensions() string { return knownExtension.String() }
-
 // IsKnownExtension reports whether the code of an extension or a library is known.
 func IsKnownExtension(name string) bool { return knownExtension.MatchString(name) }
 

@@ -11,16 +11,14 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/lease"
 	"github.com/pgcarpool/pgcarpool/internal/session/link"
-	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
-	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
-// On a lent backend a reset would give another value than the client's; see environ.Loan. So only statements run there that
-// are proved to reset nothing unseen, and that proof is confirmed before their answers end, and before they commit.
+// On a lent backend a reset would give another value than the client's; see environ.Loan. So one is lent only to a request that is a single
+// statement, is known in full, and is proved not to tell the difference. That proof is confirmed before it commits.
 
 // profileLogin returns the login and the settings under which to read the profile of a client with some settings.
 func (s *session) profileLogin(values settings.Set) (backend.Login, settings.Set) {
@@ -31,88 +29,80 @@ func (s *session) profileLogin(values settings.Set) (backend.Login, settings.Set
 	return login, values
 }
 
-// loanFor says whether a request can begin on a lent backend, as far as the definitions are known.
-func (s *session) loanFor(n need, pins bool) pool.Loan {
-	if s.env.Loan == nil || s.env.ResetsName || !s.env.Watched.Counts || pins || n.first == nil || n.overtaken || !s.env.Lent && !s.advice.Scarce() && !n.refused {
-		return pool.NoLoan
+// mayBorrow reports whether a request can run on a lent backend, as far as the definitions are known.
+func (s *session) mayBorrow(n need) bool {
+	if s.env.Loan == nil || !s.env.Lent && !s.advice.Scarce() && !n.refused || !n.lone || n.unfit || s.env.ResetsName || !s.env.Watched.Counts || s.listener.HasListened() {
+		return false
 	}
 	text, v := s.summaryOf(n.first), s.resolve(n.first, n.params)
-	fits := v.Unread && s.link == nil || !s.env.Loan.Resets(&v.State) && !v.Kinds.Has(plain.TimesStatement) && s.fitsLoan(text, v, s.txn.Deferred())
-	if st := s.executedBy(n.first); st != n.first {
+	fits := s.fitsLoan(text, v) && !v.Kinds.Has(plain.TimesStatement) || v.Unread && s.link == nil && s.fitsLoan(text, nothingRuns)
+	st := s.executedBy(n.first)
+	if st != n.first {
 		claim := plain.Parse(st.SQL, s.env.Dialect, st.Params())
-		v = s.prove(&claim, nil)
-		fits = fits && !s.env.Loan.Shows(v) && !s.env.Loan.Resets(&v.State)
+		fits = fits && s.env.Loan.Allows(s.prove(&claim, nil))
 	}
-	switch {
-	case !fits:
-	case n.class != pool.Session || s.current.Syncs && !s.current.Continues && !text.Opens && !s.txn.Deferred():
-		return pool.LoneLoan
-	case !s.advice.Unfit():
-		return pool.LongerLoan
-	}
-	return pool.NoLoan
+	return fits && (!s.summaryOf(st).Strings || len(classify.ClockLiterals(st.SQL, s.env.Dialect)) == 0) // those may pin it
 }
+
+// isLone reports whether the current request is a whole transaction of one statement, or only prepares one.
+func (s *session) isLone() bool { return s.current.Syncs && !s.current.Continues && s.txn.Between() }
 
 // chooseLoan decides whether the next backend is a lent one. Once the server has refused one kind, the login may have some of the other left.
 func (s *session) chooseLoan(n *need, pins bool) {
-	if n.loan = s.loanFor(*n, pins); n.unfit {
-		n.loan = pool.NoLoan
-	}
-	lent := n.loan != pool.NoLoan && (n.refused && !n.refusedLent || !n.refused && s.advice.Lends(n.loan))
-	if lent && !s.catalog.MayLend(s.aside) {
-		lent, n.loan = false, pool.NoLoan
-	}
+	fits := !pins && s.mayBorrow(*n) && s.catalog.AreFunctionsQuiet(s.aside)
+	lent := fits && (n.refused && !n.refusedLent || !n.refused && s.advice.Lends())
 	if lent != s.env.Lent {
 		s.setSettings(s.env.SetLent(lent))
 	}
-	if lent || n.refused {
-		n.loan = pool.NoLoan
-	}
+	n.lendable = fits && !lent && !n.refused
 }
 
-// fitsLoan reports whether a text shows no loan, and leaves room to confirm that before it commits.
-func (s *session) fitsLoan(text *classify.Summary, v *plain.Verdict, inBlock bool) bool {
-	staysOpen := (text.Opens || inBlock) && !text.Has(classify.Commit, classify.Rollback)
-	return !s.env.Loan.Shows(v) && (staysOpen || !link.MayRunCode(text, v.Kinds) || link.CommitsAtSync(text) && (s.link == nil || !s.link.Work.Mixed))
+// fitsLoan reports whether a text cannot tell a lent backend from its client's own kind, and leaves room to confirm that before it commits.
+func (s *session) fitsLoan(text *classify.Summary, v *plain.Verdict) bool {
+	inert := !link.MayRunCode(text, v.Kinds) && !text.Opens && !text.Has(classify.Prepare)
+	return s.env.Loan.Allows(v) && (inert || link.CommitsAtSync(text))
 }
 
-// refusesLoan fails a statement that must not run on a lent backend, if it is on one.
+// refusesLoan fails a statement that must not run on the lent backend that its client has. Its definitions have changed since it was given that,
+// or a fault has kept it there.
 func (s *session) refusesLoan(text *classify.Summary, v *plain.Verdict) bool {
-	l, loan := s.link, s.env.Loan
-	if s.catalog.NoteStatement(v); loan == nil || !s.env.Lent && s.advice.Unfit() {
-		return false
-	}
-	fits := s.fitsLoan(text, v, s.link.InBlock())
-	if loan.Resets(&v.State) {
-		fits = fits && !l.Work.Mixed && loan.MayRestore(text, v, l.Work.Reach.Runs || !s.link.InBlock()) && (!text.Has(classify.DiscardAll) || s.holds != 0)
-	}
-	if !fits && !v.Unread && (l.Bound || s.env.Lent || v.Kinds.Has(plain.RunsCode) && text.Plannable && text.Count == 1) { // such code is likely to come in a transaction too
-		s.advice.NoteUnfit()
-	}
-	if !fits && s.env.Lent {
-		l.Fail(sqlerr.Lent())
-	}
-	return !fits && s.env.Lent
-}
-
-// leadUpToLentExecute takes a portal, and the statement of a Bind that came just before it, or nil. The node does not know what most other portals hold.
-func (s *session) leadUpToLentExecute(portal []byte, bound *prepared.Statement) {
-	w := &s.link.Work.Lent
-	if w.Executing = nil; !s.env.Lent {
-		return
-	} else if bound != nil && string(portal) == w.Portal {
-		w.Executing = bound.Summary
-	} else if w.Strays || len(w.Admitted) > 0 {
-		s.advice.NoteUnfit()
+	refuses := s.env.Lent && (!s.fitsLoan(text, v) || s.holds != 0 && !text.Recovers())
+	if refuses {
 		s.link.Fail(sqlerr.Lent())
 	}
+	return refuses
 }
 
-// vetLent confirms the proofs of what has run on a lent backend, and returns the error for the client if they do not hold.
-// ask runs a query in its transaction.
-func (s *session) vetLent(ask func(sql string) ([][]string, error)) (*wire.Error, error) {
+// witnessLoan comes ahead of a request on a lent backend.
+func (s *session) witnessLoan(n need) {
 	l := s.link
+	l.Leftovers, l.Witnessed = append(l.Leftovers, lease.Witness), nil
+	v := s.resolve(n.first, n.params)
+	params := n.first.Params()
+	if n.first.Desc != nil {
+		params = n.first.Desc.Params
+	}
+	l.Work.Lent.Bare = !v.Kinds.Has(plain.RunsCode) && v.IsBare(n.first.SQL, s.env.Dialect, params)
+}
+
+// vetLent confirms the proof of what has run on a lent backend, and fails it if that does not hold. Its request has yet to end.
+func (s *session) vetLent() error {
+	l := s.link
+	if !l.Work.Lent.Unvetted {
+		return nil
+	}
 	l.Work.Lent.Unvetted = false
+	refusal, err := s.objectionToLent()
+	if refusal != nil {
+		l.Fail(refusal)
+		return l.CatchUp()
+	}
+	return cmp.Or(err, l.Hear())
+}
+
+func (s *session) objectionToLent() (*wire.Error, error) {
+	l := s.link
+	ask := func(sql string) ([][]string, error) { return l.Ask(relay.Query{SQL: sql, Place: relay.Behind}) }
 	rows, err := ask(check.PeekSQL)
 	if err != nil || l.Check.HoldsSoFar(rows, s.catalog.Database) {
 		return nil, err
@@ -123,63 +113,35 @@ func (s *session) vetLent(ask func(sql string) ([][]string, error)) (*wire.Error
 		patience = asideTimeout
 	}
 	changed, err := s.catalog.Refresh(s.asideFor(patience), plain.Now(), verdicts)
-	safe := err == nil && s.catalog.LacksResets(s.asideFor(patience))
 	if s.signals.Cancelled() {
 		return sqlerr.Cancelled(), nil
 	}
-	unspelt := func(v *plain.Verdict) bool {
-		return s.env.Loan.Shows(v) || s.env.Loan.Resets(&v.State) && reach.RestsOnDefinitions(v)
-	}
-	if !safe || l.Work.Reach.IsFull() || slices.ContainsFunc(verdicts, unspelt) {
-		if safe && l.InBlock() {
-			s.advice.NoteUnfit()
-		}
+	unfit := func(v *plain.Verdict) bool { return !s.env.Loan.Allows(v) }
+	if err != nil || l.Witnessed == nil || l.Work.Reach.IsFull() || slices.ContainsFunc(verdicts, unfit) {
 		return sqlerr.Lent(), nil
 	}
-	if rows, err = ask(lease.ChangedMeanwhileSQL(changed && l.Work.Reach.Kinds.Has(plain.RunsCode), l.Witnessed)); len(rows) == 0 && err == nil && changed {
-		rows, err = ask(s.env.Loan.LostSQL())
+
+	// It may have run what has come and gone.
+	runsCode := l.Work.Reach.Kinds.Has(plain.RunsCode) || slices.ContainsFunc(verdicts, func(v *plain.Verdict) bool { return v.Kinds.Has(plain.RunsCode) })
+	if l.Work.Lent.Bare && !runsCode && !changed {
+		return nil, nil
 	}
-	if len(rows) > 0 { // it may have run a third version
-		s.catalog.NoteChurn()
+	if rows, err = ask(lease.ChangedMeanwhileSQL(changed && runsCode, l.Witnessed)); len(rows) > 0 {
+		s.catalog.NoteChurn(s.aside())
+		return sqlerr.Lent(), nil
+	} else if err != nil {
+		return nil, err
+	}
+	traces := s.env.Loan.LostSQL()
+	if runsCode {
+		schemas := s.path()
+		for _, v := range verdicts {
+			schemas = append(schemas, v.SchemasNamed()...)
+		}
+		traces = "SELECT FROM (" + traces + ") lost UNION ALL " + lease.SchemasChangedSQL(schemas, l.Witnessed)
+	}
+	if rows, err = ask(traces); len(rows) > 0 {
 		return sqlerr.Lent(), nil
 	}
 	return nil, err
-}
-
-// vetLentWithin is for a request that has yet to end.
-func (s *session) vetLentWithin() error {
-	l := s.link
-	if !l.Work.Lent.Unvetted {
-		return nil
-	}
-	refusal, err := s.vetLent(func(sql string) ([][]string, error) { return l.Ask(relay.Query{SQL: sql, Place: relay.Behind}) })
-	if refusal != nil {
-		l.Fail(refusal)
-		return l.CatchUp()
-	}
-	return cmp.Or(err, l.Hear())
-}
-
-// vetLentInBlock is for one that has left a block open.
-func (s *session) vetLentInBlock() error {
-	l := s.link
-	if s.txn.Idle() {
-		return nil
-	}
-	var refusal *wire.Error
-	err := s.link.RestoreLent(false)
-	if err == nil && l.Work.Lent.Unvetted && s.txn.Open() {
-		refusal, err = s.vetLent(func(sql string) ([][]string, error) {
-			return l.Ask(relay.Query{Queue: func() { l.Run(sql) }})
-		})
-	}
-	if sqlerr.IsRefusal(err) { // which has failed the block
-		s.out, l.Work.Failed = sqlerr.From(err).Append(s.out), true
-		return nil
-	} else if refusal == nil {
-		return err
-	}
-	l.Fail(refusal)
-	l.Sync(relay.Hidden())
-	return l.Exchange()
 }

@@ -39,7 +39,7 @@ func (s *session) vet() bool {
 
 // vetBeforeCommit is for a request that has yet to end.
 func (s *session) vetBeforeCommit() error {
-	if err := s.vetLentWithin(); err != nil || s.link.Work.Borrowed == nil {
+	if err := s.vetLent(); err != nil || s.link.Work.Borrowed == nil {
 		return err
 	} else if err := s.link.CatchUp(); err != nil {
 		return err

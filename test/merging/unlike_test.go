@@ -77,7 +77,6 @@ func runUnlike(t *testing.T, pg *harness.Postgres, seed uint64) {
 	// A node with fewer backends replaces them all the time, which is dear.
 	s := bareStage(t, twin, append([]string{fmt.Sprint("--max-backends=", 24-12*(seed%4/3))}, harness.OutwaitLocks...)...)
 	s.watcher = twin.Dial(t)
-	refused := map[string]int{} // by role
 	random := rand.New(rand.NewPCG(seed, 0))
 	all := make([]*unlikeClient, clients)
 	for n := range rounds {
@@ -99,15 +98,6 @@ func runUnlike(t *testing.T, pg *harness.Postgres, seed uint64) {
 		got := playUnlike(s, all, scripts, volley)
 		for who, c := range all {
 			c.story = append(c.story, fmt.Sprint(scripts[who]))
-			if isLateReset(got[who]) { // its twin sends nothing, and both are replaced
-				if first, met := refused[c.role]; met && first != n {
-					t.Fatalf("repeat with -seed %d -unlike 1. %s was refused in round %d, and again in %d:\n%v", seed, c.role, first, n, got[who])
-				}
-				c.proxied.MustQuery(t, "ROLLBACK")
-				c.close()
-				refused[c.role], all[who] = n, nil
-				continue
-			}
 			if want := sortReports(c.direct.Do(scripts[who]...)); !slices.Equal(sortReports(got[who]), want) || want.Broken() {
 				t.Fatalf("repeat with -seed %d -unlike 1. In round %d, client %d got\n%v\nand directly\n%v\nafter\n%s", seed, n, who, got[who], want, indent(c.story))
 			}
@@ -144,8 +134,8 @@ func playUnlike(s *stage, all []*unlikeClient, scripts [][]harness.Step, volley 
 			r.clients, r.inserts, steps = append(r.clients, all[who].proxied), append(r.inserts, insert{step: steps[last]}), steps[:last]
 		}
 		running.Go(func() {
-			for i := 0; i < len(steps) && !isLateReset(r.replies[who]); i++ {
-				r.replies[who] = append(r.replies[who], all[who].proxied.Do(steps[i])...)
+			for _, step := range steps {
+				r.replies[who] = append(r.replies[who], all[who].proxied.Do(step)...)
 			}
 		})
 	}
@@ -153,11 +143,6 @@ func playUnlike(s *stage, all []*unlikeClient, scripts [][]harness.Step, volley 
 		s.sendHeld(r, s.paused())
 	}
 	return r.replies
-}
-
-// isLateReset reports whether a block was refused a reset on a lent backend. That ends the lending to its role's blocks.
-func isLateReset(replies harness.Transcript) bool {
-	return replies.Code() == "40001" && replies[len(replies)-1] == "ReadyForQuery E"
 }
 
 // sortReports sorts each run of ParameterStatus messages, whose order means nothing.
@@ -176,7 +161,6 @@ func sortReports(replies harness.Transcript) harness.Transcript {
 type unlikeClient struct {
 	*rand.Rand
 	who             int
-	role            string
 	direct, proxied *harness.Client
 	prepared        map[string]string // names, by SQL
 	story           []string
@@ -204,7 +188,6 @@ func newUnlikeClient(t *testing.T, random *rand.Rand, who int, direct, proxied h
 		}
 		return target.As(role, "").Dial(t)
 	}
-	c.role = role
 	c.direct, c.proxied, c.story = dial(direct), dial(proxied), []string{fmt.Sprint("login as ", role, " with ", params)}
 	for _, name := range []string{"TimeZone", "DateStyle", "IntervalStyle", "search_path", "session_authorization", "is_superuser"} {
 		if got, want := c.proxied.Params[name], c.direct.Params[name]; got != want {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -13,13 +14,15 @@ import (
 )
 
 const lentSchema = `CREATE FUNCTION public.mine() RETURNS text LANGUAGE sql STABLE AS $$ SELECT concat_ws(' ', current_setting('TimeZone'),
-  current_setting('DateStyle'), current_setting('search_path'), current_setting('lock_timeout'), current_setting('app.tenant', true)) $$;
+  current_setting('DateStyle'), current_setting('search_path'), current_setting('lock_timeout'), current_setting('statement_timeout'), current_setting('app.tenant', true)) $$;
 CREATE FUNCTION public.later() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN public.mine(); END';
 CREATE FUNCTION public.note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.seen VALUES (public.later()); RETURN NULL; END';
-CREATE TABLE public.seen (settings text)`
-
-// No backend is lent in a database that has these.
-const resettingSchema = `CREATE FUNCTION public.resets() RETURNS text LANGUAGE plpgsql AS 'BEGIN RESET ALL; RETURN public.mine(); END';
+CREATE TABLE public.seen (settings text);
+CREATE DOMAIN public.price AS int CHECK (VALUE > 0);
+CREATE TEXT SEARCH CONFIGURATION public.shop (COPY = english);
+CREATE FUNCTION public.resets() RETURNS text LANGUAGE plpgsql AS 'BEGIN RESET ALL; RETURN public.mine(); END';
+CREATE FUNCTION public.hides() RETURNS text LANGUAGE plpgsql SET TimeZone = 'UTC' AS 'BEGIN SET LOCAL /* ; */ TimeZone TO DEFAULT; RETURN public.mine(); END';
+CREATE FUNCTION public.runs(sql text) RETURNS text LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; RETURN public.mine(); EXCEPTION WHEN division_by_zero THEN RETURN NULL; END';
 CREATE FUNCTION public.styled() RETURNS text LANGUAGE sql SET DateStyle = 'default' AS 'SELECT public.mine()'`
 
 // tenants is more sets of startup parameters than the node has backends.
@@ -28,13 +31,14 @@ type tenants struct {
 	clients []pair
 }
 
-func tenantsWith(t *testing.T, pg *harness.Postgres, setup string, args ...string) tenants {
-	s := tenants{stage: stageWith(t, pg, "GRANT ALL ON SCHEMA public TO app", append(args, fewBackends...)...)}
+// newTenants returns once they borrow backends.
+func newTenants(t *testing.T, pg *harness.Postgres, args ...string) tenants {
+	s, setup := tenants{stage: stageWith(t, pg, "GRANT ALL ON SCHEMA public TO app", append(args, fewBackends...)...)}, lentSchema
 	zones, styles := []string{"Asia/Tokyo", "america/new_york", "UTC"}, []string{"ISO", "SQL, DMY", "German"}
 	var logins []func(harness.Target) harness.Target
 	for i := range 12 {
-		setup += fmt.Sprintf("; CREATE SCHEMA t%d; CREATE TABLE t%[1]d.notes (n int CHECK (n > 0), at timestamptz, tenant int DEFAULT %[1]d)", i)
-		options := fmt.Sprintf("-c search_path=t%d,public -c lock_timeout=%dmin", i, 5+i%2) + []string{"", " -c app.tenant=acme", " -c app.tenant=zenith"}[i/4]
+		setup += fmt.Sprintf("; CREATE SCHEMA t%d; GRANT USAGE ON SCHEMA t%[1]d TO PUBLIC; CREATE TABLE t%[1]d.notes (n int CHECK (n > 0), at timestamptz, tenant int DEFAULT %[1]d)", i)
+		options := fmt.Sprintf("-c search_path=t%d,public -c lock_timeout=%dmin -c statement_timeout=1h", i, 5+i%2) + []string{"", " -c app.tenant=acme", " -c app.tenant=zenith"}[i/4]
 		logins = append(logins, func(db harness.Target) harness.Target {
 			return db.With("options", options).With("TimeZone", zones[i%3]).With("DateStyle", styles[i%2+i/11])
 		})
@@ -46,18 +50,12 @@ func tenantsWith(t *testing.T, pg *harness.Postgres, setup string, args ...strin
 	for _, login := range logins {
 		s.clients = append(s.clients, s.connect(t, login))
 	}
-	return s
-}
-
-// newTenants returns once they borrow backends.
-func newTenants(t *testing.T, pg *harness.Postgres, args ...string) tenants {
-	s := tenantsWith(t, pg, lentSchema, args...)
 	harness.Eventually(t, "backends to be lent", func() bool {
 		before := s.lent(t)
 		for _, c := range s.clients {
-			s.both(t, c, harness.Query("SELECT mine()"), harness.Query("BEGIN"), harness.Query("SELECT mine()"), harness.Query("COMMIT"))
+			s.both(t, c, harness.Query("SELECT mine()"))
 		}
-		return s.lent(t)-before >= 2*len(s.clients)
+		return s.lent(t)-before >= len(s.clients)
 	})
 	return s
 }
@@ -71,18 +69,21 @@ func (s tenants) both(t *testing.T, c pair, steps ...harness.Step) {
 	}
 }
 
-// Any of these may begin a transaction. In a block that has begun on a lent backend, only the first list is sure to run.
+// Only the first list may run on a lent backend.
 var (
 	lendable = []string{
-		"SELECT mine()", "SHOW TimeZone", "INSERT INTO notes VALUES (1, '2020-02-03 04:05') RETURNING *", "INSERT INTO notes VALUES (0, '01/02/03')",
-		"SELECT count(*), max(at), max(tenant) FROM notes", "SET TIME ZONE 'Europe/Oslo'", "SET LOCAL search_path = t0, public", "SET app.tenant = 'other'",
-		"SET DateStyle = 'YMD'", "SELECT set_config('lock_timeout', '9min', false)", "RESET TimeZone", "SET TIME ZONE LOCAL", "SET LOCAL lock_timeout TO DEFAULT",
-		"RESET app.tenant", "RESET ALL", "SET search_path TO DEFAULT", "SELECT later()",
+		"SELECT mine()", "SELECT later()", "SHOW TimeZone", "INSERT INTO notes VALUES (1, '2020-02-03 04:05') RETURNING *", "INSERT INTO notes VALUES (0, '01/02/03')",
+		"SELECT count(*), max(at), max(tenant) FROM notes", "UPDATE notes SET n = n + 1 WHERE n < 3", "SET application_name = 'other'", "SET IntervalStyle = 'iso_8601'",
+		"RESET IntervalStyle", "SELECT set_config('search_path', 't0, public', true), mine()",
 	}
 	unlendable = []string{
-		"SELECT set_config('search_path', NULL, false)", "SELECT set_config('TimeZone', nullif('', ''), true)",
-		"SET DateStyle = 'default'", "RESET ALL; SELECT mine()", "SELECT reset_val FROM pg_settings WHERE name = 'TimeZone'",
-		"DO 'BEGIN RESET search_path; INSERT INTO notes VALUES (2); END'",
+		"SET TIME ZONE 'Europe/Oslo'", "SET TimeZone = 'america/new_york'", "SET search_path = t1, public", "SET LOCAL search_path = t0, public", "SET app.tenant = 'other'",
+		"SET DateStyle = 'YMD'", "SET statement_timeout = 0", "SELECT set_config('lock_timeout', '6min', false)", "SELECT set_config('TimeZone', 'UTC', false) WHERE random() > 1",
+		"RESET TimeZone", "SET TIME ZONE LOCAL", "SET LOCAL lock_timeout TO DEFAULT", "RESET app.tenant", "RESET ALL", "SET search_path TO DEFAULT", "SET LOCAL search_path TO DEFAULT",
+		"SELECT set_config('search_path', NULL, false)", "SELECT set_config('TimeZone', nullif('', ''), true)", "SET DateStyle = 'default'",
+		"SELECT name, setting, reset_val FROM pg_settings WHERE name IN ('TimeZone', 'DateStyle', 'lock_timeout', 'search_path')",
+		"DO 'BEGIN RESET search_path; INSERT INTO notes VALUES (2); END'", "SELECT resets()", "SELECT hides()", "SELECT styled()", "SELECT runs('RESET TimeZone')",
+		"SELECT 1::price", "SELECT 0::price",
 	}
 )
 
@@ -94,66 +95,60 @@ func pipelined(statements ...string) (step harness.Step) {
 	return append(step, harness.Sync())
 }
 
+// Clients with unlike startup parameters share a few backends. None is refused anything, whatever it sends, and in whichever form.
 func TestLentBackendsAnswerAsDirectOnes(t *testing.T) {
 	t.Parallel()
 	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
 		s, random := newTenants(t, pg), rand.New(rand.NewPCG(1, 2))
-		draw := func(from []string) harness.Step {
-			sql := from[random.IntN(len(from))]
-			if random.IntN(2) == 0 && sql != "RESET ALL; SELECT mine()" {
+		text := func() string {
+			from := [][]string{lendable, unlendable}[random.IntN(2)]
+			return from[random.IntN(len(from))]
+		}
+		send := func(sql string) harness.Step {
+			if random.IntN(2) == 0 {
 				return harness.Extended(sql)
 			}
 			return harness.Query(sql)
 		}
-		for range 150 {
+		for range 200 {
 			c := s.clients[random.IntN(len(s.clients))]
-			switch random.IntN(8) {
+			switch random.IntN(10) {
 			case 0:
-				s.both(t, c, draw(append(unlendable, "DISCARD ALL")))
-			case 1, 2:
-				s.both(t, c, draw(lendable))
-			case 3:
-				s.both(t, c, pipelined("BEGIN", "SET LOCAL app.tenant = 'passing'", "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"),
-					pipelined("SELECT mine()", lendable[random.IntN(len(lendable))], "SELECT mine()", lendable[random.IntN(len(lendable))], "SELECT mine()"), harness.Query("COMMIT"))
+				s.both(t, c, send("DISCARD ALL"))
+			case 1:
+				s.both(t, c, harness.Query(text()+"; "+text()+"; SELECT mine()"))
+			case 2:
+				s.both(t, c, pipelined(lendable[random.IntN(len(lendable))], text(), "SELECT mine()"))
+			case 3, 4:
+				s.both(t, c, send("BEGIN"), send(text()), send(text()), send(text()), send("SELECT mine()"), send([]string{"COMMIT", "ROLLBACK"}[random.IntN(2)]))
 			default:
-				s.both(t, c, harness.Query("BEGIN"), harness.Query("SELECT mine()"), draw(lendable), draw(lendable), harness.Extended("SELECT mine()"), draw([]string{"COMMIT", "ROLLBACK"}))
+				s.both(t, c, send(text()))
 			}
-			s.both(t, c, harness.Query("SELECT mine()"))
+			s.both(t, c, send("SELECT mine()"))
 		}
 
-		before := s.proxy.Metrics(t)
-		for range 5 {
-			for _, c := range s.clients {
-				s.both(t, c, harness.Query("BEGIN"), harness.Query("SELECT count(*) FROM notes"), harness.Query("COMMIT"))
+		// Neither what they have sent nor the code that they do not call keeps them from borrowing.
+		for _, sql := range lendable {
+			before := s.lent(t)
+			if s.both(t, s.clients[0], harness.Query(sql)); s.lent(t) == before && !strings.HasPrefix(sql, "INSERT") { // which may be merged
+				t.Errorf("nothing was lent to %s", sql)
 			}
-		}
-		if logins := s.proxy.Metrics(t).Since(before).Sum("pgcarpool_backend_dials_total"); logins > float64(len(s.clients)) {
-			t.Errorf("60 transactions took %v logins", logins)
-		}
-
-		// The first block that needs its own backend too late is refused. From then on all get one.
-		for i, sql := range unlendable {
-			c := s.clients[i]
-			s.both(t, c, harness.Query("BEGIN"), harness.Query("SELECT mine()"))
-			if direct, proxied := c.direct.Query(sql), c.proxied.Query(sql); i > 0 || proxied.Code() != "40001" {
-				s.same(t, sql, direct, proxied)
-			}
-			s.both(t, c, harness.Query("ROLLBACK"), harness.Query("SELECT mine()"))
 		}
 	})
 }
 
-func TestNothingIsLentWhereCodeMayReset(t *testing.T) {
+func TestNoClientIsPinnedOnALentBackend(t *testing.T) {
 	t.Parallel()
-	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-		s := tenantsWith(t, pg, lentSchema+"; "+resettingSchema)
-		for _, c := range s.clients {
-			for _, sql := range []string{"SELECT mine()", "SELECT styled()", "BEGIN", "SELECT mine()", "SELECT resets()", "SELECT styled()", "COMMIT"} {
-				s.both(t, c, harness.Query(sql))
-			}
-		}
-		if lent := s.lent(t); lent > 0 {
-			t.Errorf("%d leases were lent", lent)
+	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
+		s := newTenants(t, pg)
+		for i, pins := range []harness.Step{
+			harness.Query("SET default_text_search_config = 'public.shop'"),
+			harness.Query("PREPARE p AS SELECT 'now'::timestamptz IS NULL"),
+			{harness.Parse("p", "SELECT 'now'::timestamptz IS NULL"), harness.Sync()},
+			harness.Query("SELECT pg_try_advisory_lock(1)"),
+			harness.Query("CREATE TEMP TABLE mine ()"),
+		} {
+			s.both(t, s.clients[i], harness.Query("SELECT mine()"), pins, harness.Query("SELECT 1::price"), harness.Query("SELECT resets()"), harness.Query("DISCARD ALL"))
 		}
 	})
 }
@@ -237,7 +232,7 @@ func TestCodeThatComesAndGoesGivesNoAnswerOnALentBackend(t *testing.T) {
 			{"wide(1)", "SELECT", "CREATE FUNCTION wide(int) " + resetting, "DROP FUNCTION wide(int)"},
 			{"@# 1", "CREATE FUNCTION sly(int) " + resetting, "CREATE OPERATOR @# (RIGHTARG = int, FUNCTION = sly)", "DROP OPERATOR @# (NONE, int)"},
 			{"'none'::word::text", "CREATE FUNCTION sly(word) " + resetting, "CREATE CAST (word AS text) WITH FUNCTION sly", "DROP CAST (word AS text)"},
-			{"'none'::word", "SELECT", "CREATE DOMAIN t0.word AS text CHECK (" + peeks + " NOT LIKE 'Asia%')", "DROP DOMAIN t0.word"},
+			{"wide(1)", "SELECT", "CREATE DOMAIN t0.wide AS int CHECK (" + peeks + " <> '')", "DROP DOMAIN t0.wide"},
 			{"(SELECT max(at) FROM t0.notes)", "CREATE VIEW other.notes (at) AS SELECT " + peeks, swap, swap},
 		} {
 			t.Run("", func(t *testing.T) {
@@ -252,6 +247,7 @@ func TestCodeThatComesAndGoesGivesNoAnswerOnALentBackend(t *testing.T) {
 				for i, gate := range gates {
 					gate.MustQuery(t, fmt.Sprintf("BEGIN; LOCK gate%d", i+1))
 				}
+				lent := s.lent(t)
 				harness.Must(t, client.Send(harness.Query("SELECT gated(true)")))
 				for i, ddl := range []string{c.comes, c.goes} {
 					harness.Eventually(t, "the statement to wait", func() bool {
@@ -260,12 +256,8 @@ func TestCodeThatComesAndGoesGivesNoAnswerOnALentBackend(t *testing.T) {
 					s.behind.Exec(t, ddl)
 					gates[i].MustQuery(t, "COMMIT")
 				}
-				if replies := client.Receive(); replies.Code() != "40001" {
+				if replies := client.Receive(); replies.Code() != "40001" && (replies.Code() != "" || s.lent(t) != lent) { // which only its own kind may give
 					t.Errorf("%s beside %s:\n%v", c.call, c.comes, replies)
-				}
-				lent := s.lent(t)
-				if client.MustQuery(t, "SELECT gated(true)"); s.lent(t) != lent && c.before != "SELECT" {
-					t.Errorf("backends are still lent behind %s", c.before)
 				}
 			})
 		}
@@ -289,6 +281,24 @@ func TestLentStatementOutlastsAMigrationOfItsTable(t *testing.T) {
 	}
 }
 
+func TestBareLentStatementOutlastsAChangeOfFunctions(t *testing.T) {
+	t.Parallel()
+	s := newTenants(t, harness.Undisturbed(t, harness.Installs(t)[0]))
+	client, migration := s.clients[0].proxied, s.behind.Dial(t)
+	const update = "UPDATE notes SET n = 2 WHERE n = 1"
+	client.MustQuery(t, update)
+	migration.MustQuery(t, "BEGIN; LOCK t0.notes; CREATE FUNCTION newer() RETURNS int RETURN 1")
+	lent := s.lent(t)
+	harness.Must(t, client.Send(harness.Query(update)))
+	harness.Eventually(t, "the statement to wait on a lent backend", func() bool {
+		return s.lent(t) > lent && s.behind.Value(t, "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted AND relation = 't0.notes'::regclass") == "t"
+	})
+	migration.MustQuery(t, "COMMIT")
+	if replies := client.Receive(); replies.Code() != "" {
+		t.Error(replies)
+	}
+}
+
 func TestSettingsKeepTheirSourceAcrossLentBackends(t *testing.T) {
 	t.Parallel()
 	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
@@ -298,7 +308,7 @@ func TestSettingsKeepTheirSourceAcrossLentBackends(t *testing.T) {
 			{"SET work_mem = '5MB'"},
 			{"SET lock_timeout = '6min'", "SET TimeZone = 'america/new_york'"},
 			{"BEGIN", "SELECT mine()", "RESET TimeZone", "RESET lock_timeout", "COMMIT"},
-			{"BEGIN", "SELECT mine()", "SET lock_timeout = '6min'", "ROLLBACK"},
+			{"SELECT set_config('TimeZone', 'UTC', false) WHERE random() > 1", "SELECT mine()", "SET IntervalStyle = 'iso_8601'"},
 			{"BEGIN", "SELECT mine()", "SET lock_timeout = '6min'", "COMMIT", "SELECT mine()"},
 			{"RESET work_mem", "SELECT mine()", "RESET ALL"},
 		} {

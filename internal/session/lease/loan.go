@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
 // Definitions that are verified behind a statement may have been others while it ran. So a lent backend has witnesses of its own,
@@ -16,8 +17,11 @@ const (
 // checksSQL counts the checks of domains that the backend has loaded. No statement that is lent to names a domain, so any more come of one that has come and gone.
 var checksSQL = "pg_catalog.pg_stat_get_xact_tuples_fetched('" + strconv.Itoa(domainChecksIndex) + "')"
 
-// Witness comes ahead of a transaction on a lent backend. It returns that count.
-var Witness = Statement{40, "SELECT " + checksSQL + " WHERE pg_catalog.num_nulls(" + noFunctionSQL + ", " + noOperatorSQL + ") IS NOT NULL"}
+// nextXIDSQL is the ID behind those of all transactions that have ended.
+const nextXIDSQL = "pg_catalog.xid(pg_catalog.pg_snapshot_xmax(pg_catalog.pg_current_snapshot()))"
+
+// Witness comes ahead of a statement on a lent backend. It returns that count, and nextXIDSQL.
+var Witness = Statement{40, "SELECT " + checksSQL + ", " + nextXIDSQL + " WHERE pg_catalog.num_nulls(" + noFunctionSQL + ", " + noOperatorSQL + ") IS NOT NULL"}
 
 // These find a commit that is visible, though other backends may not have been told of it yet. It still has its locks.
 const (
@@ -29,9 +33,9 @@ OR pg_catalog.oideq(classid, '2617') AND (SELECT oid FROM pg_catalog.pg_operator
 WHERE l.transactionid OPERATOR(pg_catalog.=) p.xmin AND l.granted AND p.oid OPERATOR(pg_catalog.>=) '16384'::pg_catalog.oid)`
 )
 
-// ChangedMeanwhileSQL returns a query that has a row if code has changed since Witness, or since that query last ran.
-// outdated says that the transaction runs code, and that a definition of its proofs is no longer the same. Its relations it has locked.
-func ChangedMeanwhileSQL(outdated bool, witnessed int64) string {
+// ChangedMeanwhileSQL returns a query that has a row if code has changed since Witness gave a row.
+// outdated says that the statement runs code, and that a definition of its proof is no longer the same. Its relations it has locked.
+func ChangedMeanwhileSQL(outdated bool, witnessed []string) string {
 	untold := untoldDropSQL
 	if outdated {
 		untold += " OR " + untoldBodySQL
@@ -39,5 +43,11 @@ func ChangedMeanwhileSQL(outdated bool, witnessed int64) string {
 	return "SELECT FROM (SELECT CASE WHEN " + untold + " THEN true ELSE " + catalog.HearSQL + " IS NOT NULL END, " +
 		catalog.WithoutScan(namesakesIndex, noFunctionSQL) + ", " + catalog.WithoutScan(operatorNamesIndex, noOperatorSQL) +
 		" OFFSET 0) quiet (untold, functions, operators) WHERE untold OR NOT (functions AND operators AND " + catalog.CountsScansSQL +
-		" AND pg_catalog.int8eq(" + checksSQL + ", " + strconv.FormatInt(witnessed, 10) + "))"
+		" AND pg_catalog.int8eq(" + checksSQL + ", " + sqltext.QuoteLiteral(witnessed[0]) + "))"
+}
+
+// SchemasChangedSQL returns one that has a row if one of some schemas has changed since. It may have lent its name to another.
+func SchemasChangedSQL(names, witnessed []string) string {
+	return `SELECT FROM pg_catalog.pg_namespace WHERE nspname OPERATOR(pg_catalog.=) ANY (` + sqltext.TextArray(names) + `::pg_catalog.name[])
+AND pg_catalog.int4le(pg_catalog.age(xmin), pg_catalog.age(` + sqltext.QuoteLiteral(witnessed[1]) + `::pg_catalog.xid)) AND pg_catalog.int4gt(pg_catalog.age(xmin), pg_catalog.age(` + nextXIDSQL + `))`
 }

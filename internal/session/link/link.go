@@ -50,7 +50,7 @@ type Link struct {
 
 	Residue   residue.Backend
 	Leftovers []lease.Statement // what must run ahead of the next lease. By itself it would cost a round trip
-	Witnessed int64             // what lease.Witness has returned
+	Witnessed []string          // what lease.Witness has returned
 
 	Precious     bool // no backend could take its place
 	ForeignNames bool // it has had a custom setting that its client lacks, since the login can open no other

@@ -61,7 +61,7 @@ func (l *Link) PrepareOwn(st lease.Statement, o relay.Op) []byte {
 func (l *Link) QueueLeftovers(o relay.Op) {
 	for _, st := range l.Leftovers {
 		if o.Takes = nil; st == lease.Witness {
-			o.Takes = func(row []string) { l.Witnessed, _ = strconv.ParseInt(row[0], 10, 64) }
+			o.Takes = func(row []string) { l.Witnessed = row }
 		}
 		l.ExecuteOwn(st, o)
 	}

@@ -5,54 +5,41 @@ import (
 	"testing"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
-	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
-func TestLendingFollowsTheDatabase(t *testing.T) {
+func TestLendingWaitsUntilFunctionsAreLeftAlone(t *testing.T) {
 	var (
 		d       Database
-		row     = []string{"1", "1", "f"}
+		version = "1"
 		failure error
 		asked   int
 	)
 	ask := func(string, ...string) ([][]string, error) {
 		asked++
-		return [][]string{row}, failure
+		return [][]string{{version}}, failure
 	}
-	expect := func(when string, lends bool, asks int) {
+	expect := func(when string, quiet bool, asks int) {
 		t.Helper()
 		asked = 0
-		if got := d.MayLend(func() catalog.Ask { return ask }); got != lends || asked != asks {
-			t.Fatalf("%s: MayLend is %t after %d queries", when, got, asked)
+		if got := d.AreFunctionsQuiet(func() catalog.Ask { return ask }); got != quiet || asked != asks {
+			t.Fatalf("%s: %t after %d queries", when, got, asked)
 		}
 	}
-	elapse := func() { d.lending.barredUntil.Store(0) }
+	elapse := func() { d.lending.churn.Load().at -= quietFor }
 
-	expect("at first", true, 1)
-	expect("again", true, 0)
-
-	d.NoteChurn()
+	expect("at first", true, 0)
+	d.NoteChurn(ask)
+	expect("behind a refusal", false, 0)
 	elapse()
-	row = []string{"2", "1", "f"}
+	version = "2"
 	expect("while functions change", false, 1)
 	elapse()
-	row = []string{"2", "2", "f"}
-	expect("once only tables do", true, 1)
-
-	if row = []string{"3", "2", "t"}; d.LacksResets(ask) {
-		t.Fatal("a reset was missed")
-	}
-	elapse()
-	row = []string{"3", "2", ""}
-	expect("while that code stays", false, 1)
-	elapse()
-	row, failure = []string{"4", "2", "f"}, errors.New("lost")
+	failure = errors.New("lost")
 	expect("without an answer", false, 1)
 	elapse()
 	failure = nil
-	expect("once it has gone", true, 1)
-
-	d.NoteStatement(&plain.Verdict{State: plain.State{Kinds: plain.MayReset}, Domains: []uint32{catalog.FirstUserOID}})
+	expect("with nothing to compare", false, 1)
 	elapse()
-	expect("behind a domain that may reset", true, 1)
+	expect("once they are left alone", true, 1)
+	expect("again", true, 0)
 }

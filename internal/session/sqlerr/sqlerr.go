@@ -92,9 +92,9 @@ func Unsent() *wire.Error {
 	return wire.Errorf(CodeUnsent, "the backend went away before the statement was sent; nothing has run")
 }
 
-// Lent refuses a statement that could tell that its backend has not logged in as its client did.
+// Lent refuses a statement whose backend has not logged in as its client did, and whose definitions have changed meanwhile.
 func Lent() *wire.Error {
-	e := wire.Errorf("40001", "pgcarpool has run this transaction on a backend without the session's startup parameters, and this statement may need them")
-	e.Hint = "Run the transaction again. To avoid this, raise max-backends, or make those settings by SET."
+	e := wire.Errorf("40001", "pgcarpool has run this statement on a backend without the session's startup parameters, and code that it may reach has changed meanwhile")
+	e.Hint = "Run the statement again. To avoid this, raise max-backends, or make those settings by SET."
 	return e
 }

@@ -1,6 +1,6 @@
 """A cast is made and dropped while one statement runs on a lent backend. Its function resets the zone and puts it back, and read the server's zone in between.
 
-No backend is lent in such a database now.
+No backend is lent to code that names such a type now.
 
 Control: the cast stays.
 """

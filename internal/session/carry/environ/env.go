@@ -32,7 +32,7 @@ type Env struct {
 	Given     settings.Set     // by Startup
 	Loan      *Loan            // nil if no backend can be lent to it
 	Lent      bool             // its backends are, so Settings has what Startup lacks
-	sources   sources
+	overrides settings.Set     // meanwhile, those of the Loan's that the client has set itself
 	Spelt     settings.Set     // the application_name of its login
 	Named     settings.Set     // the same as its backends are given it later
 	Settings  settings.Set     // what its backends are given, as of the last transaction's end

@@ -1,14 +1,12 @@
 package environ
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
-	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -51,15 +49,17 @@ func (l *Loan) Split(own settings.Set) (settings.Startup, settings.Set) {
 func (e *Env) SetLent(lent bool) (values settings.Set) {
 	if e.Lent = lent; lent {
 		e.Startup, values = e.Loan.Split(e.Settings)
-		e.sources = sourcesOf(e.Loan, e.Settings)
-	} else {
-		e.Startup, values = e.Loan.whole, e.Settings
-		for name, given := range e.Loan.values.All() {
-			if value, _ := values.Get(name); value == given && !e.sources.has(name) {
-				values = values.Without(name)
+		for name, value := range e.Settings.All() {
+			if e.Loan.has(name) {
+				e.overrides = e.overrides.With(name, value)
 			}
 		}
-		e.sources = sources{}
+	} else {
+		e.Startup, values = e.Loan.whole, e.Settings
+		for name := range e.Loan.values.All() {
+			values = values.Without(name)
+		}
+		values, e.overrides = values.Overlay(e.overrides), settings.Set{}
 	}
 	e.Given = e.Startup.Settings()
 	e.assigned = settings.Set{}
@@ -71,12 +71,12 @@ func (e *Env) SetLent(lent bool) (values settings.Set) {
 	return values
 }
 
-// withLent returns values with those that a lent backend must be given in place of none.
+// withLent returns values with those that a lent backend is given. No statement that runs there changes them.
 func (e *Env) withLent(values settings.Set) settings.Set {
 	if !e.Lent {
 		return values
 	}
-	return e.Loan.values.Overlay(values)
+	return values.Overlay(e.Loan.values).Overlay(e.overrides)
 }
 
 // Path returns the search_path that the client has set or logged in with, or "".
@@ -93,42 +93,11 @@ func (l *Loan) has(name string) bool {
 	return has
 }
 
-func (l *Loan) covers(d plain.Default) bool { return d.Name == "" || l.has(d.Name) }
-
-// pinning would keep a client on a lent backend, where a statement that was refused could never run.
-const pinning = plain.Keeps | plain.KnowsPID | plain.Cursors
-
-// Shows reports whether statements may show that a backend is lent, other than by a reset that they spell.
-func (l *Loan) Shows(v *plain.Verdict) bool {
-	sets := slices.ContainsFunc(v.Settings, l.has) || slices.ContainsFunc(v.Locals, l.has)
-	checks := len(v.Domains) > 0 // one could come and go unseen
-	return v.Level == plain.Owner || checks || v.Kinds.Has(plain.ShowsOrigins|plain.RunsLate|plain.Latent|plain.Lingers|pinning) || sets && v.Kinds.Has(plain.MayReset)
-}
-
-// Resets reports whether they spell one of a lent setting.
-func (l *Loan) Resets(f *plain.State) bool { return slices.ContainsFunc(f.Defaults, l.covers) }
-
-// MayRestore reports whether RestoringSQL can follow a text that Resets. A path takes a query, and so a snapshot.
-func (l *Loan) MayRestore(text *classify.Summary, v *plain.Verdict, mayQuery bool) bool {
-	ofPath := l.has(settings.SearchPath) && slices.ContainsFunc(v.Defaults, func(d plain.Default) bool { return covers(d, settings.SearchPath) })
-	return text.Count == 1 && !text.Runs && !text.Analysed && !text.Has(classify.Execute) && !v.Kinds.Has(plain.RunsCode|plain.Definitions) && (mayQuery || !ofPath)
-}
-
-// RestoringSQL returns the statements that complete such resets.
-func (l *Loan) RestoringSQL(resets []plain.Default) (statements []string) {
-	for name, value := range l.values.InOrder() {
-		i := slices.IndexFunc(resets, func(d plain.Default) bool { return covers(d, name) })
-		switch literal := sqltext.QuoteLiteral(value); {
-		case i < 0:
-		case name == settings.SearchPath: // SET would spell it anew
-			statements = append(statements, fmt.Sprintf("SELECT WHERE pg_catalog.set_config('search_path', %s, %t) IS NULL", literal, resets[i].Local))
-		case resets[i].Local:
-			statements = append(statements, "SET LOCAL "+sqltext.QuoteIdent(name)+" = "+literal)
-		default:
-			statements = append(statements, "SET "+sqltext.QuoteIdent(name)+" = "+literal)
-		}
-	}
-	return statements
+// Allows reports whether a statement may run on a lent backend. It must leave the lent settings as they are, and make none that could pin its client there.
+func (l *Loan) Allows(v *plain.Verdict) bool {
+	resets := func(d plain.Default) bool { return d.Name == "" || l.has(d.Name) }
+	binds := func(name string) bool { return l.has(name) || !isHarmless(name) && !slices.Contains(lendable, name) }
+	return v.IsBlindToOrigins() && !slices.ContainsFunc(v.Defaults, resets) && !slices.ContainsFunc(v.Settings, binds)
 }
 
 // LostSQL returns a query that has a row for each lent setting that has been reset.

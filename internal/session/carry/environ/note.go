@@ -10,9 +10,6 @@ import (
 
 // NoteAssigned follows a statement that is about to run. One that may as well set a name as reset it is taken to set it.
 func (e *Env) NoteAssigned(summary *classify.Summary, f *plain.State) {
-	if e.Lent {
-		e.sources.note(e.Loan, summary, f)
-	}
 	if rollsBack(summary) {
 		e.assigned = e.Valued
 		return
@@ -45,7 +42,7 @@ func covers(d plain.Default, name string) bool {
 // IsPristine reports whether RESET ALL would change nothing, nor DISCARD ALL if that is meant.
 func (e *Env) IsPristine(discards bool) bool {
 	first := e.withLent(e.Named)
-	return e.sources == sources{} && (e.Valued == first || !discards && e.Valued.Without(settings.Role).Without(settings.SessionAuthorization) == first)
+	return e.overrides == settings.Set{} && (e.Valued == first || !discards && e.Valued.Without(settings.Role).Without(settings.SessionAuthorization) == first)
 }
 
 // Less returns the settings less those that a statement resets for the session, but for application_name.

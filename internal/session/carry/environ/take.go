@@ -59,10 +59,7 @@ func (t *Taking) Take(f *plain.State) (next settings.Set, err error) {
 	for _, row := range rows {
 		next = t.applySetting(next, row, f)
 	}
-	if next, err = t.withUnset(next, names, listing); err == nil && t.Env.Lent {
-		next, err = t.asGiven(next)
-	}
-	if err != nil {
+	if next, err = t.withUnset(next, names, listing); err != nil {
 		return next, err
 	}
 	_, hasUser := next.Get(settings.SessionAuthorization) // which unsets the role
@@ -74,7 +71,7 @@ func (t *Taking) Take(f *plain.State) (next settings.Set, err error) {
 }
 
 // Taken follows the Set of what a Taking has read.
-func (e *Env) Taken() { e.assigned, e.sources.ended = e.Valued, e.sources.now }
+func (e *Env) Taken() { e.assigned = e.Valued }
 
 // withUnset marks the custom settings that have just been read, and whose values are not the client's own. As its own
 // they would outrank the next reload. The server does not give their source, so the statements and the value must tell.

@@ -52,15 +52,6 @@ const (
 	KeepSnapshot
 )
 
-// Loan says whether a request could do with a backend that lacks its startup parameters; see login.Lending.
-type Loan uint8
-
-const (
-	NoLoan   Loan = iota
-	LoneLoan      // it is one statement
-	LongerLoan
-)
-
 // waits reports whether the use's leases wait for something that the login's other writes do not need.
 func (u use) waits() bool { return u.class == Waiter || u.class == Flush && u.purpose == AwaitReplay }
 

@@ -34,14 +34,14 @@ type Request struct {
 	Defaults *backend.Defaults // nil: the login's present ones
 	Startup  settings.Startup
 
-	Want   settings.Set
-	Prefer uint32 // the process ID of a backend, or 0
-	Client uint32 // who asks, if it should get the backend that it had last while no other has had that. Or 0
-	Adapts bool   // a backend with further custom settings is better than a login
-	Urgent bool   // it goes before all that are not
-	Fresh  bool   // it wants a new login
-	Loan   Loan
-	Gentle bool // under a connection limit, that takes the place of no client's last backend
+	Want     settings.Set
+	Prefer   uint32 // the process ID of a backend, or 0
+	Client   uint32 // who asks, if it should get the backend that it had last while no other has had that. Or 0
+	Adapts   bool   // a backend with further custom settings is better than a login
+	Urgent   bool   // it goes before all that are not
+	Fresh    bool   // it wants a new login
+	Lendable bool   // it could do with a backend that lacks its startup parameters; see login.Lending
+	Gentle   bool   // under a connection limit, that takes the place of no client's last backend
 
 	// The ledger only carries these too.
 	Secret   backend.Secret // of a Fresh one
@@ -213,11 +213,11 @@ func (l *Ledger) refuseQueued(reason func(*queue) error) {
 	}
 }
 
-func (l *Ledger) divert(g *Group, loan Loan) {
+func (l *Ledger) divert(g *Group) {
 	for _, q := range slices.Backward(l.queues) {
 		for r := q.head(); r != nil && q.group == g; {
 			next := r.behind
-			if r.Loan == loan {
+			if r.Lendable {
 				l.refuse(r, ErrDiverted, Uncounted)
 			}
 			r = next

@@ -109,11 +109,10 @@ type (
 	Enrol struct{ *Group }
 	// Recount follows the coming or going of a client.
 	Recount struct{ *Group }
-	// Divert refuses its requests that could take such a loan, with ErrDiverted.
+	// Divert refuses its requests that are Lendable, with ErrDiverted.
 	Divert struct {
 		is
 		Group *Group
-		Loan  Loan
 	}
 	// Stamped says that a login's stamp was asked for at a time, on a backend of the group.
 	Stamped struct {
@@ -230,7 +229,7 @@ func (l *Ledger) Step(e Event, now time.Time) []Action {
 		e.active = now
 		l.recount(e.Group)
 	case Divert:
-		l.divert(e.Group, e.Loan)
+		l.divert(e.Group)
 	case Stamped:
 		if e.At.After(e.Group.stamped) {
 			e.Group.stamped = e.At
