@@ -36,3 +36,6 @@ A convoy must be able to run a read again: one that fails, is wide or slow, or w
   Its failure is an error in the server's log, so for a second after any change the look has a round trip of its own, and cannot fail.
 
 What remains: a change that commits while the convoy runs gives 40001. A read that its rider has given up may still run later, and so meet a change that comes after the second proof. A definition that comes and goes between the two proofs is not seen.
+
+**Its cost.** Beside a temporary table every 20 ms, convoys also verify their definitions again for each. 48 clients then made 17,600 and 14,900 reads in 6 s, against 21,800 and 28,300 before, in two alternating runs on a crowded machine. Over 99% still merged.
+Without DDL, the server's CPU for reads by key, an API and an ORM stayed within that machine's noise.
