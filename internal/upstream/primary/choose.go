@@ -133,6 +133,8 @@ func (m Memory) bar(r Report, reports []Report, orders Orders) error {
 	case !home && (last.Dismissed || last.Started != r.Started && r.Born.Before(m.Alive)):
 		return errors.New("it is of another cluster, and may have taken writes beside the primary; if it is to take over,")
 	case !home:
+	case m.System == "" && !orders.Paused && !r.succeeds(m.Place) && r.lacks(m.Confirmed):
+		return fmt.Errorf("it lacks commits that this node has seen, and does not tell its cluster; to move there on purpose, %w, or", ErrNeedsPause)
 	case m.sighting(r.Run).Dismissed && slices.ContainsFunc(reports, m.isAtPrimary):
 		return errors.New("it has done so beside the primary" + afterAll)
 	case r.Timeline == 0 && m.Timeline != 0 && r.Address != m.Address:
@@ -209,13 +211,13 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 // or was promoted a moment behind another standby. Any node may have confirmed them. A restore passes through recovery too.
 func (m Memory) isAhead(r, c Report) bool {
 	failover := m.sighting(c.Run).Standby && m.Address != "" && !m.isAtPrimary(c) && r.Timeline != c.Timeline
-	givenUp := m.hasLeftBehind(r)
+	givenUp := m.hasLeftBehind(r) || r.State == ReadOnly && slices.Contains(m.Former, r.Place)
 	switch {
 	case !r.mayBeOf(c.Place):
 		return r.State == Standby && c.System != m.System
 	case r.succeeds(c.Place):
 		return true
-	case !givenUp && r.Started != m.Started && r.Outcomes.exceed(c.Outcomes): // the node knows which of the primary's own count
+	case !givenUp && r.Outcomes.exceed(c.Outcomes):
 		return true
 	case r.State != Standby || c.LSN == 0:
 		return false

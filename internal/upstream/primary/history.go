@@ -132,7 +132,7 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 	case next.lacks(p.Confirmed), h.of.succeeds(next.Place):
 		rewound = next.mayBeOf(h.of.Place)
 		h.rewinds++
-	case !next.seals.scans.spells(h.of.Started): // otherwise it was shut down, with all that it had
+	case !next.seals.scans.spells(h.of.Started), slices.ContainsFunc(p.Replied, next.lacks): // otherwise it was shut down, with all that it had
 		h.lastDoubt = h.doubtOf(*p, seen, next)
 		h.doubts = append(h.doubts, h.lastDoubt)
 	}

@@ -26,6 +26,7 @@ func TestOnlyLostCommitsAreARewind(t *testing.T) {
 		"a flush":                              {flushed, 2, Resumption{90, 5, false}, Outcomes{10, "c"}, false},
 		"one without its commit":               {flushed, 2, Resumption{90, 5, false}, Outcomes{10, "a"}, true},
 		"one whose ID is another's":            {flushed, 2, Resumption{70, 12, false}, Outcomes{10, "c"}, true},
+		"a copy that has got past it":          {flushed, 1, Resumption{900, 12, true}, Outcomes{12, "acc"}, true},
 		"a lease":                              {leased, 2, Resumption{90, 5, false}, Outcomes{}, true},
 		"one whose log was not on the disk":    {leased, 1, Resumption{90, 5, false}, Outcomes{}, false},
 	} {
