@@ -31,7 +31,7 @@ func (s *session) profileLogin(values settings.Set) (backend.Login, settings.Set
 
 // mayBorrow reports whether a request can run on a lent backend, as far as the definitions are known.
 func (s *session) mayBorrow(n need) bool {
-	if s.env.Loan == nil || !s.env.Lent && !s.advice.Scarce() && !n.refused || !n.lone || n.unfit || s.env.ResetsName || !s.env.Watched.Counts || s.listener.HasListened() {
+	if !n.lone || n.unfit || s.env.Loan == nil || !s.env.Lent && !s.advice.Scarce() && !n.refused || s.env.ResetsName || !s.env.Watched.Counts || s.listener.HasListened() {
 		return false
 	}
 	text, v := s.summaryOf(n.first), s.resolve(n.first, n.params)
@@ -132,7 +132,7 @@ func (s *session) objectionToLent() (*wire.Error, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	traces := s.env.Loan.LostSQL()
+	traces := s.env.LostSQL(l.Work.Reach.Locals)
 	if runsCode {
 		schemas := s.path()
 		for _, v := range verdicts {

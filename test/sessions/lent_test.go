@@ -299,6 +299,28 @@ func TestBareLentStatementOutlastsAChangeOfFunctions(t *testing.T) {
 	}
 }
 
+// Each first use of a table is followed by a look for lost settings.
+func TestEmptySettingIsNotTakenForAResetOnALentBackend(t *testing.T) {
+	t.Parallel()
+	s := newTenants(t, harness.Undisturbed(t, harness.Installs(t)[0]))
+	s.both(t, s.clients[4], harness.Query("SET app.tenant = ''"), harness.Query("SELECT mine(), count(*) FROM notes"))
+	s.both(t, s.clients[5], harness.Query("SELECT set_config('app.tenant', '', true), count(*) FROM notes"))
+	c := s.connect(t, func(db harness.Target) harness.Target {
+		return db.With("client_encoding", "UTF8").With("extra_float_digits", "1").With("options", "-c search_path=t6,public -c jit=on")
+	})
+	s.both(t, c, harness.Query("SELECT mine(), count(*) FROM notes"))
+}
+
+func TestReadsRideForAClientThatCouldBorrow(t *testing.T) {
+	t.Parallel()
+	s := stageWith(t, harness.Undisturbed(t, harness.Installs(t)[0]), "CREATE TABLE t AS SELECT 1 AS id; GRANT ALL ON t TO app", allRide)
+	c := s.connect(t, func(db harness.Target) harness.Target { return db.With("TimeZone", "Asia/Tokyo") })
+	harness.Eventually(t, "a read to be merged", func() bool {
+		tenants{stage: s}.both(t, c, harness.Extended("SELECT id FROM t WHERE id = $1", "1"))
+		return s.reads(t, "merged") > 0
+	})
+}
+
 func TestSettingsKeepTheirSourceAcrossLentBackends(t *testing.T) {
 	t.Parallel()
 	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {

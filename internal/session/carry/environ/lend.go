@@ -100,11 +100,14 @@ func (l *Loan) Allows(v *plain.Verdict) bool {
 	return v.IsBlindToOrigins() && !slices.ContainsFunc(v.Defaults, resets) && !slices.ContainsFunc(v.Settings, binds)
 }
 
-// LostSQL returns a query that has a row for each lent setting that has been reset.
-func (l *Loan) LostSQL() string {
+// LostSQL returns a query that has a row for each lent setting that has been reset. A custom one shows that only by
+// being empty, so not if the client has made it so, or if it is among those that the statement may have set locally.
+func (e *Env) LostSQL(locals []string) string {
 	var names []string
-	for name := range l.values.All() {
-		names = append(names, name)
+	for name := range e.Loan.values.All() {
+		if value, _ := e.Valued.Get(name); !settings.IsCustom(name) || value != "" && !slices.Contains(locals, name) {
+			names = append(names, name)
+		}
 	}
 	return `SELECT n FROM pg_catalog.unnest(` + sqltext.TextArray(names) + `) n LEFT JOIN pg_catalog.pg_show_all_settings() s ON pg_catalog.texteq(pg_catalog.lower(s.name), n)
 WHERE COALESCE(pg_catalog.textne(source, 'session'), pg_catalog.texteq(pg_catalog.current_setting(n), ''))`
