@@ -54,6 +54,7 @@ type database struct {
 	// bad says whether a row fails, and lockedTill until when it must wait.
 	bad         func(row int) bool
 	lockedTill  func(row int) time.Time
+	panicsAhead bool               // each flush does, before it has sent a row
 	tableLocked func(row int) bool // may be nil
 	slow        int                // a row that outlasts any statement
 	reached     map[string]int     // the branches that were taken
@@ -197,11 +198,14 @@ func (l *modelLease) ParentIsLocked(*flush.Shape, time.Duration) bool {
 
 var errModelLost = errors.New("backend lost")
 
-func (*modelLease) MayHaveStored() bool { return true }
+func (l *modelLease) MayHaveStored() bool { return !l.panicsAhead }
 
 func (l *modelLease) Flush(job *flush.Job) flush.Result {
 	if l.lost {
 		l.mark("WRONG: a lost backend was used")
+	}
+	if l.panicsAhead {
+		panic("a bug")
 	}
 	if l.locks != nil {
 		defer l.claim(job)()

@@ -108,6 +108,17 @@ func (d *database) contradicts(n int, r Result) string {
 	return ""
 }
 
+func TestPanicAheadOfTheRowsMakesNoneUncertain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDatabase(1, 4)
+		d.panicsAhead = true
+		if r := newModelClient(newNode(t, d, 8)).insertNumber(1, 0); r.Outcome != Replay {
+			t.Errorf("the outcome is %d: %v", r.Outcome, r.Err)
+		}
+		time.Sleep(time.Minute) // for the timers that are left
+	})
+}
+
 func TestSlowRowTimesOutNoBatchMate(t *testing.T) {
 	for _, rows := range []int{4, 64} {
 		synctest.Test(t, func(t *testing.T) {

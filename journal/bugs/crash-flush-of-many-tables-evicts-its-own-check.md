@@ -12,4 +12,4 @@ Found by a model filling the node's bounds.
 
 The other caches of `merge` were read for the same mistake. Templates, shapes, tables, spellings and the memo are held by pointer, and keep working for their holders.
 
-**Test.** The case, which is timed, and `TestALeaseKeepsWhatItUses`.
+**Test.** The case, which is timed, and `TestALeaseKeepsWhatItUses` and `TestPanicAheadOfTheRowsMakesNoneUncertain`.
