@@ -21,3 +21,6 @@ To refuse such a Bind would fail some inserts in nearly every migration under lo
 A binary value keeps its type among integers and among strings, and otherwise gets 0A000. Behind a Sync the old types hold, as they do directly.
 
 **Left.** A merged read whose flushed Parse has given up its backend still has the types of that Parse.
+
+**Under load.** A load that draws migrations and compares each reply and row with a direct connection's showed two differences. A bad value beside a changed result got 0A000, where the server reads the values first: that is mended.
+And a direct prepared statement goes on storing a domain's dropped default, since `ALTER DOMAIN` ends no plan. A node stores the present one, as any new plan does.

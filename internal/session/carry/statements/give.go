@@ -125,6 +125,12 @@ func (c *Carrier) checkResult(name []byte, st *prepared.Statement) error {
 	if l.Signals.Cancelled() && !l.Signals.Killed.Load() { // which may have ended the look-up
 		return c.refuse(sqlerr.Cancelled())
 	}
+	if b := c.Request.binding; b != nil { // the server reads the values first, and may refuse one
+		l.Drop(relay.OwnName)
+		l.Parse(relay.OwnName, nil, st.Params(), relay.Hidden())
+		l.Send = (&wire.Bind{Portal: b.Portal, Statement: relay.OwnName, ParamFormats: b.ParamFormats, Params: b.Params}).Append(l.Send)
+		l.Push(relay.Op{Kind: wire.MsgBind, Hidden: true})
+	}
 	if c.client.SpoilsRetries && c.followsParse(st) { // directly the migration would have waited
 		return c.refuse(errMigrated("the result"))
 	}
@@ -152,6 +158,10 @@ func (c *Carrier) mayKeep(b *wire.Bind, st *prepared.Statement) bool {
 // giveForBind is Give, but returns the name to bind.
 func (c *Carrier) giveForBind(b *wire.Bind, name []byte, st *prepared.Statement) ([]byte, error) {
 	l := c.Line
+	if st != nil && len(b.Params) > 0 && len(b.Params) == len(st.Params()) {
+		c.Request.binding = b
+		defer func() { c.Request.binding = nil }()
+	}
 	if given, err := c.giveRetyped(b, name, st); given || err != nil {
 		return name, err
 	}

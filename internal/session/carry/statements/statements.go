@@ -138,6 +138,7 @@ type Request struct {
 	Ended    bool // their last Execute has ended its transaction, so that a Sync would commit nothing of the client's
 	Halved   bool // the Query's first statement was sent alone, and they are the rest
 
+	binding *wire.Bind   // the client's, while its statement is being given
 	locks   bool         // a Parse of the client's holds its tables until the Sync
 	parsing parsingState // how far Env.Parsing has kept up with them
 
