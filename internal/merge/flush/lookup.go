@@ -128,6 +128,7 @@ func (b *Backend) Describe(sql string, declared []uint32, condition string) (*De
 	var (
 		d       Description
 		refusal error
+		parsed  bool // later notices are the condition's
 	)
 	out := wire.AppendDescribe(wire.AppendParse(nil, "", sql, declared), wire.KindStatement, "")
 	if condition != "" {
@@ -145,10 +146,11 @@ func (b *Backend) Describe(sql string, declared []uint32, condition string) (*De
 		case typ == wire.MsgReadyForQuery:
 			return &d, refusal
 		case typ == wire.MsgParameterDescription:
+			parsed = true
 			d.Params, err = wire.DecodeParameterDescription(body)
 		case typ == wire.MsgRowDescription:
 			d.Fields, err = wire.DecodeRowDescription(body)
-		case typ == wire.MsgErrorResponse, typ == wire.MsgNoticeResponse:
+		case typ == wire.MsgErrorResponse, typ == wire.MsgNoticeResponse && !parsed:
 			if e := wire.DecodeError(body); e.Severity != "LOG" && e.Severity != "DEBUG" {
 				refusal = e
 			}
