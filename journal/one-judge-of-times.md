@@ -51,12 +51,14 @@ passes on a duplicate's error and a cancel. After any other error its hold still
 No proxy can set back a transaction's time. Under a key in seconds, a reading that waits 0.3 s may take the next one's key, and equal holds do not prevent that.
 So a write is refused if a half second of the server's clock has turned during its hold. The client's own backend reads that clock, at most about once a second for a node.
 In the trial that raised the refusals of such inserts, with 150 clients on 16 backends, from 0.9% to about 5%. It is not applied to columns that keep some decimals, where any wait changes the key.
-At first it also refused a lone client's first write on a new node. So a hold below `max-hold` counts for this only if somebody has queued meanwhile.
+At first it also refused a lone client's first write on a new node. So a hold of under 100 ms counts only if somebody has queued meanwhile.
+We tried that for any hold below `max-hold`. On an overloaded machine a crowd then waited long for logins, and 3 of 8 runs behind a lock lost 1 to 7 readings.
 
 ## What is left
 
 - The judge reads tokens and bare names. A clock that only chooses a branch of PL/pgSQL's `IF` reaches no key, and a lease whose span is shorter than the hold passes.
 - A guard inside a C function is unseen. Such code is refused only if the database has a key with a time. To refuse it always would fail each volatile function of an unknown extension at every pause.
 - No proxy sees a guard that the client tests between two statements.
+- With the machine six times overloaded, the even queue still lost 2 of 20 readings in one run of four. We have not found why. The server's own delay, and the error of the clock's reading, count as no hold.
 - With a closed catalog only the text counts. Triggers are then unseen, and a call of the database's own function is refused even if it only reads.
 - An unguarded stamp that passes through, and waits for a backend because others wait for a lock, is as late as behind a slow link.

@@ -16,6 +16,7 @@ type lateJudge struct {
 	verdict   *Verdict
 	closed    bool
 	functions []*function // that are not built in
+	tables    []*object   // each once, though it may be reached by its name and by its OID
 	rows      []*row
 	stamps    map[string]taint // the columns to which the write that is being judged may give the time
 	looks     bool             // a parsed definition may look for a duplicate
@@ -28,6 +29,9 @@ type lateJudge struct {
 func newLateJudge(v *Verdict, closed bool) *lateJudge {
 	j := &lateJudge{verdict: v, closed: closed, flow: flow{defined: map[spring]origins{}, named: wordSet{}, called: wordSet{}, into: wordSet{}, listed: setOf(star), deleted: wordSet{}, own: wordSet{}}}
 	for _, o := range v.objects {
+		if len(o.relations) > 0 && !slices.ContainsFunc(j.tables, func(other *object) bool { return slices.Equal(other.relations, o.relations) }) {
+			j.tables = append(j.tables, o)
+		}
 		for _, f := range o.functions {
 			if !f.BuiltIn && !slices.ContainsFunc(j.functions, func(other *function) bool { return other.OID == f.OID }) {
 				j.functions, j.own[f.Name] = append(j.functions, f), true
@@ -58,7 +62,7 @@ func (j *lateJudge) risk(d sqltext.Dialect, texts []Text) *Risk {
 		unseen = !j.readFunction(f) && v.Kinds.Has(Unseen) && f.Volatility == catalog.Volatile && !IsKnownExtension(f.Extension) || unseen
 	}
 	j.body = body{}
-	for _, o := range v.objects {
+	for _, o := range j.tables {
 		j.readTable(o)
 	}
 	if v.Kinds.Has(HidesSQL) && j.mayHideWrite() {

@@ -73,14 +73,8 @@ func (j *lateJudge) judge() (found *Risk) {
 
 // pairWrites pairs each write with its tables. If its target is a view or is not known, that may be any table that is reached.
 func (j *lateJudge) pairWrites() {
-	var tables []*object
-	for _, o := range j.verdict.objects { // one may be reached by its name and by its OID
-		if len(o.relations) > 0 && !slices.ContainsFunc(tables, func(other *object) bool { return slices.Equal(other.relations, o.relations) }) {
-			tables = append(tables, o)
-		}
-	}
 	for _, w := range j.writes {
-		targets := slices.DeleteFunc(slices.Clone(tables), func(o *object) bool {
+		targets := slices.DeleteFunc(slices.Clone(j.tables), func(o *object) bool {
 			return !slices.ContainsFunc(o.relations, func(r relation) bool { return r.Name == w.table })
 		})
 		var renamed []origins
@@ -90,7 +84,7 @@ func (j *lateJudge) pairWrites() {
 			}
 		}
 		if w.table == "" || renamed != nil {
-			targets = tables
+			targets = j.tables
 		}
 		if len(targets) == 0 {
 			targets = []*object{{}}
