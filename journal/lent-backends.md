@@ -16,22 +16,32 @@ Nothing changes what a reset gives on a live connection: we read `guc.c` for a w
 | Test the values behind each statement | Misses code that resets, reads and puts the value back |
 | A check that raises an error in the server if the backend has read any definition | No round trip, but each `ANALYZE` would abort clients' transactions |
 | **Confirm the proof behind each statement, and hold the commit until then** | Chosen. One more round trip for each statement, and only on lent backends |
-| Lend only to single statements | Refuses nothing, but transactions alone still evict each other |
+| **Lend only to single statements** | Chosen later; see below |
 
 ## The design
 
 While it is lent backends, a session has its parameters among its settings, as if it had set them. So carrying them, plans, prepared statements and flushes need nothing new. It goes back and forth between two leases.
 Only a list of settings is lent. A login's profile is read in the same way, which had cost a login for each set.
 
-| What the client sends | As a transaction's first statement | Later in a lent transaction |
-|---|---|---|
-| A proved statement that resets nothing | Lent | Runs |
-| `RESET`, `RESET ALL`, `SET .. TO DEFAULT` | Its own kind of backend | Runs, and the node sets the client's value behind it |
-| A reset by `set_config` or in a `DO`, unproved code, `pg_settings`, a deferred trigger, a text with its own commit | Its own kind | 40001 before it runs |
-| Code that has been replaced by such | 40001 before its commit | The same |
+A statement is lent to only if all that it may do is on a list of what cannot tell the difference, and cannot pin its client. It may not set or reset a lent setting for the session.
+So those settings are never read back, and their sources need no following.
 
-The confirmation is the usual check, sent inside the transaction. If the backend has read any definition, the versions are read on another backend. If one has changed, the statement is proved again,
-and the settings' sources are read too, in case it has run a third version. A deferred trigger runs behind any confirmation, and `SET CONSTRAINTS` would change the order of nested ones, so it is not lent to.
+The confirmation is the usual check, sent ahead of the commit. If the backend has read any definition, the versions are read on another backend. If one has changed, the statement is proved again.
+A deferred trigger runs behind any confirmation, and `SET CONSTRAINTS` would change the order of nested ones, so it is not lent to.
+
+## Only single statements
+
+Version 0.4.0 also lent to transactions. Their later statements are not known when the backend is chosen. So the node completed the resets that they spelt, and refused with 40001 what it could not complete.
+Testers then found a leaked role, a row in the wrong schema, a lost timeout, a snapshot taken too early, a failed `ROLLBACK TO` and a batch that was refused for ever, all in that mechanism.
+
+| Option | Verdict |
+|---|---|
+| Mend each | The refusals stay: a valid transaction fails when it reaches a domain, `pg_settings` or unproved code. They were rare only since one such statement, or one function, ended the lending for all |
+| Move the transaction when a statement does not fit | It would lose its locks and its snapshot, and nothing may run twice |
+| **Lend only to a request that is known in full, and has one statement** | Chosen. It is judged before it has a backend, so only DDL can still refuse it |
+
+**The price** is high where it applies. With more busy sets than backends, each transaction block or pipeline costs a login again: 150 tenants who took turns made 95 logins in 95 transactions.
+A database paid that already if it had any function with `EXECUTE` or a handler, or once a transaction had reached a domain. Tenants that `SET` their path do not pay it.
 
 ## Code that comes and goes
 
@@ -42,10 +52,10 @@ Versions that are read behind a statement miss code that was replaced twice whil
 | Refuse whenever a version has changed | It misses an overload, and each migration would cost a 40001 |
 | Refuse whenever the backend has read a definition | Each first use and each `ANALYZE` would |
 | Use the looks of shared plans | Their span begins at the backend's last look, so DDL from long before the transaction would refuse it |
-| **Witnesses of its own, set ahead of each lent transaction** | Chosen. One more prepared statement, in the same write |
+| **Witnesses of its own, set ahead of each lent statement** | Chosen. One more prepared statement, in the same write |
 
 A backend forgets all its lists of functions, or of operators, when any one changes. If it has read definitions, it is asked whether it still has two lists that nobody else asks for.
-So only a transaction *during* which such DDL commits is refused. We had one for relations too, which refused each statement that had waited behind a migration of its table. A statement keeps its relations locked, so it went.
+So only a statement *during* which such DDL commits is refused, and not even that if it is bare, so that no function could change its meaning. We had one for relations too, which refused each statement that had waited behind a migration of its table. A statement keeps its relations locked, so it went.
 Our first form refused whenever a witness was gone, and a test failed by chance. We take it that a large commit in another database had overflowed the server's queue of news, after which each backend forgets all.
 A further witness then excused that case, which left an overload that came and went in it unseen. It is gone again, and the tests of lending have servers of their own.
 A domain's checks have no witness that is private, and the five built-in ones would cost each new backend a sweep. So a statement that reaches a domain is not lent to. Nor is any without `track_counts`.
@@ -61,40 +71,32 @@ We had left that as something that no SQL shows. But a node need not lend, so th
 | Count the dead entries of `pg_cast`'s index | Any other scan may remove one once our statement's snapshot has gone |
 | Run the statement again if the backend has read any definition | Each first use would waste an ID, and a block's later write cannot be undone |
 | Lend to no statement that runs code | A cast reaches a function from any statement |
-| **Lend only in a database that has no code that may reset** | Chosen. It does not matter then where a statement is led |
+| Lend only in a database that has no code that may reset | Version 0.4.0 did. One function with `EXECUTE`, `set_config` or a handler ended all lending, and nearly each real database has one. The search went by words, and a comment could hide a reset |
+| Count the casts that the backend loads | A first use of a built-in one looks the same, and loading all ahead takes some 230 locks |
+| **Judge each statement by what it reaches** | Chosen |
 
-Only the last was built. One query searches the functions' texts for the words of a reset, of dynamic SQL and of a handler, and the stored trees for `set_config`, `pg_settings` and the functions that run a query.
-It runs before the first loan, and behind each lent statement that has read a definition. There it only compares versions, unless they have changed, and sessions share its answer.
-
-That leaves code which is itself made or dropped during the statement, and there are only three places for it:
-
-| Place | What shows it |
-|---|---|
-| A function | The witnesses above |
-| A view, default, check, policy or trigger's condition | The statement keeps its relation locked, since no function has a handler. So the search still finds it |
-| A domain's check | The backend's count of the checks that it has loaded, from the witness to the confirmation. If it had that one already, the statement that loaded it has barred the lending |
-
-**The price.** A database with one function that has `EXECUTE`, `set_config` or a handler gets no loans, and is as slow with many sets of parameters as it was before them. The known extensions' functions do not count.
-The statements that are running when the first such function is made get 40001. The search goes by words, so a function could hide a reset by a semicolon in a comment, or by escapes in a string. That would harm only its own caller.
+Code finds its names late, so it is the easiest to lead astray. It is not lent to if it names one of the database's own types, or has a handler that could give up a relation's lock.
+It is refused if a schema that it names or searches has changed while it ran. Behind any statement that has read a definition and is not bare, the lent settings must still have the source that the node gave them.
+A domain that comes and goes shows in the backend's count of the checks that it has loaded.
 
 ## What stays
 
-- **40001 when a function changes.** One replacement cannot be told from two, so the lent statements that are then running are refused. So are those whose backend a large commit in any database has made forget all. The check of the promises replaced one unrelated function each second, and 1 to 2% of all attempts got it.
-  Now the first refusal ends the lending until the functions have been left alone for 10 s. A single statement could be sent again on its own kind of backend, if its replies were held. That was not built.
-- **`source` in `pg_settings`** now follows the statements, since a lent backend gives `session` either way. Where the text cannot tell whether a setting was made, and the value is the login's, it can be wrong. No value rests on it.
+- **40001 when a function changes.** One replacement cannot be told from two, so the lent statements that are then running are refused, unless they are bare. So are those whose backend a large commit in any database has made forget all.
+  The first refusal ends the lending until the functions have been left alone for 10 s.
+- **A cast or a name that comes and goes within one statement,** where the rules above do not apply: a cast of a column's type, a type that is renamed and renamed back, or such a schema under a statement that runs no code.
+  If that leads to old code which resets a lent setting *and puts it back*, that code sees the server's value meanwhile. This is reasoned, not seen. The search had covered it, at the price above.
 
 ## When to lend
 
-A refusal is an error that a direct client does not get, so it must be rare.
+A loan costs a round trip, and a further kind of backend.
 
 - Nothing is lent unless a role's clients have several sets, and the node has under four backends for each set.
-- Single statements are lent to after three logins that lending would have spared. Longer transactions are only after three evictions.
-  The first form counted any login for both. The seeded comparison of unlike clients then met refusals on a node that had room.
-- Where the sets outnumber the backends, single statements are lent to at once, and from six nodes on transactions are too. A turn lasts 20 ms for each node, so among a hundred the third login came only after seconds.
-  We first had a transaction wait 50 ms for its turn before it began the lending. At one transaction a second on each node it seldom did, and 24 nodes went on replacing backends: 178 logins and a p99 of 61 ms, against 79 and 28 without the wait. Each is one run.
-- One statement that would have been refused, on any kind of backend, ends the lending to that role's transactions. So a role meets the error once on a node, and a node that has run for a while mostly knows.
+- Lending begins after three logins that it would have spared.
+- Where the sets outnumber the backends, it begins at once. A turn lasts 20 ms for each node, so among a hundred the third login came only after seconds.
 
 ## The gain
+
+These figures, and the readers' below, are from when transactions were lent to as well.
 
 `carpoolbench tenancy --small`, on four busy cores for everything. With 250 tenants and the path at login, logins in 10 s fell from 1,252 to 39.
 That made the load equal to one whose tenants `SET` their path: a flush for each tenant then held both at a tenth of the direct rate or less.
@@ -113,8 +115,3 @@ It also showed that a client which got pinned on a lent backend could be refused
 
 A third reader compared twelve tenants on 12 or 16 backends with direct connections, on PostgreSQL 15 to 18: 33,000 random steps of settings, resets, savepoints, roles and pipelines, with 21,000 lent leases.
 No value differed. The `source` in `pg_settings` did, both ways between `client` and `session`. Sixteen roles whose rights, memberships and logins were revoked and granted again showed no difference in 9,400 statements and 550 logins.
-
-## A cost that was found late
-
-- **A client that pauses behind its `BEGIN` gets a stand-in of its own kind,** since its first statement is not known yet. On twelve overloaded nodes with four backends, 215 requests in a short run asked so with no statement, and in another such run 80 backends for statements replaced others.
-  We take it that those were stand-ins, since no other request lacks one. Without the overload there was none. A lent stand-in that is given up if the first statement does not fit would end it.

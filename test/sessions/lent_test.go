@@ -309,6 +309,8 @@ func TestEmptySettingIsNotTakenForAResetOnALentBackend(t *testing.T) {
 		return db.With("client_encoding", "UTF8").With("extra_float_digits", "1").With("options", "-c search_path=t6,public -c jit=on")
 	})
 	s.both(t, c, harness.Query("SELECT mine(), count(*) FROM notes"))
+	c = s.connect(t, func(db harness.Target) harness.Target { return db.With("options", "-c app.tenant=acme") })
+	s.both(t, c, harness.Query("SET app.tenant = ''"), harness.Query("SELECT mine(), count(*) FROM t7.notes"))
 }
 
 func TestReadsRideForAClientThatCouldBorrow(t *testing.T) {

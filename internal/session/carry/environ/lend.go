@@ -109,6 +109,6 @@ func (e *Env) LostSQL(locals []string) string {
 			names = append(names, name)
 		}
 	}
-	return `SELECT n FROM pg_catalog.unnest(` + sqltext.TextArray(names) + `) n LEFT JOIN pg_catalog.pg_show_all_settings() s ON pg_catalog.texteq(pg_catalog.lower(s.name), n)
+	return `SELECT n FROM pg_catalog.unnest(` + sqltext.TextArray(names) + `::pg_catalog.text[]) n LEFT JOIN pg_catalog.pg_show_all_settings() s ON pg_catalog.texteq(pg_catalog.lower(s.name), n)
 WHERE COALESCE(pg_catalog.textne(source, 'session'), pg_catalog.texteq(pg_catalog.current_setting(n), ''))`
 }
