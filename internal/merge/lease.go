@@ -39,7 +39,6 @@ type lease interface {
 	RunAlone(r *flush.Row, lockWait, now time.Duration) flush.Verdict
 	Rehearse(rows []*flush.Row, lockWait, now time.Duration) []flush.Verdict
 	ParentIsLocked(s *flush.Shape, wait time.Duration) bool
-	ServerEndsStuckFlushes() bool
 	EndStuckFlushes() (ended int, waiting bool)
 	TakeTicket(of *flush.Tickets, now time.Duration) (claims int, soon bool)
 	ReturnTicket()

@@ -183,8 +183,6 @@ func (l *modelLease) Lost() bool { return l.lost }
 func (l *modelLease) release()   { <-l.free }
 func (l *modelLease) discard()   { <-l.free }
 
-func (l *modelLease) ServerEndsStuckFlushes() bool { return false }
-
 func (l *modelLease) EndStuckFlushes() (ended int, waiting bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -3,11 +3,13 @@ package merge
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
@@ -64,35 +66,48 @@ func (c *Client) runPatiently(ctx context.Context, l pooledLease, lane pool.Tabl
 	e, r := c.engine, &c.row
 	w := &wait{lane: lane, key: r.awaited(), timeout: c.request.LockTimeout, began: e.now()}
 	e.waits.begin(w)
-	ended := make(chan struct{})
-	uncancelled := context.AfterFunc(ctx, func() {
-		for {
-			if l.pooled.Conn.Cancel(context.WithoutCancel(ctx)) != nil {
-				l.pooled.Conn.Close()
-			}
-			select {
-			case <-ended:
-				return
-			case <-time.After(cancelInterval):
-			}
-		}
-	})
+	stopCancels := cancelAfter(ctx, l.pooled.Conn)
 	r.outcome = Uncertain
 	panicked := e.flushPanics.Run(func() {
-		job := flush.Job{Rows: []*flush.Row{&r.Row}, Units: r.unit != nil, Now: w.began, Offset: &e.offset, LockWait: w.timeout, Timeout: c.request.StatementTimeout}
-		result := l.FlushPatiently(&job)
+		job := flush.Job{Rows: []*flush.Row{&r.Row}, Units: r.unit != nil, Now: w.began, Offset: &e.offset}
+		result := l.FlushPatiently(&job, flush.Waiter{LockTimeout: w.timeout, StatementTimeout: c.request.StatementTimeout, StopCancels: stopCancels})
 		r.outcome = c.judgePatient(&result, e.now()-w.began)
 	})
-	close(ended)
 	e.waits.end(w, e.now())
-	if uncancelled() && panicked == nil {
+	if !stopCancels() && panicked == nil {
 		l.release()
 	} else { // the cancel could hit its next user
 		l.discard()
 	}
 }
 
-// judgePatient returns the outcome of a patient flush that has taken so long. Its client's own text shows most errors.
+// cancelAfter keeps cancelling a backend's statements once ctx has ended. stop awaits the last cancel, and reports whether there was one.
+func cancelAfter(ctx context.Context, conn *backend.Conn) (stop func() (cancelled bool)) {
+	stopping, stopped := make(chan struct{}), make(chan struct{})
+	uncancelled := context.AfterFunc(ctx, func() {
+		defer close(stopped)
+		for {
+			if conn.Cancel(context.WithoutCancel(ctx)) != nil {
+				conn.Close()
+			}
+			select {
+			case <-stopping:
+				return
+			case <-time.After(cancelInterval):
+			}
+		}
+	})
+	return sync.OnceValue(func() bool {
+		if uncancelled() {
+			return false
+		}
+		close(stopping)
+		<-stopped
+		return true
+	})
+}
+
+// judgePatient returns the outcome of a patient flush that has taken so long.
 func (c *Client) judgePatient(result *flush.Result, took time.Duration) Outcome {
 	e, r := c.engine, &c.row
 	passed := func(code string, timeout time.Duration) bool {
@@ -122,6 +137,13 @@ func (c *Client) judgePatient(result *flush.Result, took time.Duration) Outcome 
 		return replan
 	case result.End == batch.RolledBack && result.Cause == batch.NoFault:
 		return replan
+	}
+	if notices := r.Notices; r.unit == nil && result.IsOwnError(r.shape.Plan) {
+		outcome := refuse(own)
+		r.Notices = notices
+		return outcome
+	} else if r.anyRow(func(r *row) bool { return r.shape.Plan.AtArrival }) {
+		return refuse(ErrLate) // newer rivals have queued behind it, and keep their times
 	}
 	return Replay
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
-// A paused node's flush keeps its locks, and older servers do not end it. So a login that has blocked rows looks for such flushes.
+// A paused node's flush keeps its locks. No timeout ends it on an older server, if it is patient, or while it is blocked in a write.
+// So a login that has blocked rows looks for such flushes.
 
 const searchInterval = time.Second
 

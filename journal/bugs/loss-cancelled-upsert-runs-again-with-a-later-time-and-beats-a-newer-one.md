@@ -9,5 +9,9 @@ Found by a model testing the core's blocked rows.
 **Cause.** A patient flush took 57014 for a cancel only if the row ran no code. After that and any unknown error the row went to its session with its hold set to zero.
 
 **Fix.** Each 57014 goes to the client, and the hold is never reset.
+That left a wait of less than `max-hold`: the rivals that have queued behind the row keep their times, and its session does not know of them.
+So a row with its time of arrival no longer leaves a patient flush. It gets each error that is surely its own: a constraint's, a value's or a raised one. After any other it gets 40001.
 
-**Test.** test/known/fixed/loss-cancelled-upsert-runs-again-with-a-later-time-and-beats-a-newer-one.py.
+**Cost.** A bad row that has waited for a lock gets 40001 in place of its own error if it draws from a sequence, its table has a deferred constraint, or it is one of several in a request. Its retry gets that error.
+
+**Test.** test/known/fixed/loss-cancelled-upsert-runs-again-with-a-later-time-and-beats-a-newer-one.py, and `TestRowThatFailsAfterItsWaitIsNotStoredLate`.

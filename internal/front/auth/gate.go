@@ -264,8 +264,8 @@ func (a *attempt) run(ctx context.Context, raw net.Conn) (*Client, *CancelReques
 	if err != nil {
 		return nil, nil, err
 	}
-	if !to.console && settings.WholeStartup(s.params).SlowsConnectionCheck() {
-		return nil, nil, settings.RefuseConnectionCheck().WithSeverity("FATAL")
+	if err := a.gate.objection(s, to); err != nil {
+		return nil, nil, err
 	}
 	login := backend.Login{Database: to.database, User: s.user, Defaults: found.defaults}
 	client := &Client{Conn: a.conn, Raw: raw, Role: s.user, Login: login, Startup: s.params, Minor: s.minor, Triggered: found.stamp.Triggered, PostgresJS: s.postgresJS, Balanced: a.balanced}

@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pgcarpool/pgcarpool/internal/front/rolemap"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
@@ -95,6 +97,34 @@ func (g *Gate) add(index int, u Upstream) {
 	for _, route := range u.Config.Databases {
 		g.routes[route.Name] = destination{realm: r, database: route.Database}
 	}
+}
+
+// anyDatabase is what a standby asks for, and pg_basebackup before PostgreSQL 17, whatever its dbname.
+const anyDatabase = "replication"
+
+// isAmbiguous reports whether a client that copies a whole cluster does not say which of several it means.
+func (g *Gate) isAmbiguous(name string, kind backend.Replication) bool {
+	if _, listed := g.routes[name]; listed || kind != backend.Physical || name != anyDatabase {
+		return false
+	}
+	for _, r := range g.consoles {
+		if system := r.db.System(); r != g.fallback && (system == "" || system != g.fallback.db.System()) {
+			return true
+		}
+	}
+	return false
+}
+
+// objection returns why a client that has proved who it is may not go where its packet leads, or nil.
+func (g *Gate) objection(s *startup, to destination) error {
+	if g.isAmbiguous(s.database, s.replication) {
+		e := wire.Fatalf("3D000", "physical replication does not say which of pgcarpool's clusters it means")
+		e.Hint = `Connect to the cluster directly, or list "replication" among the databases of the upstream that should get such clients.`
+		return e
+	} else if !to.console && settings.WholeStartup(s.params).SlowsConnectionCheck() {
+		return settings.RefuseConnectionCheck().WithSeverity("FATAL")
+	}
+	return nil
 }
 
 func (g *Gate) route(name string, kind backend.Replication) destination {

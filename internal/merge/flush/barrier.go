@@ -23,6 +23,11 @@ func (b *Backend) vouch(rows ...*Row) error {
 	if slices.ContainsFunc(rows, logged) || !slices.ContainsFunc(rows, skipped) {
 		return nil
 	}
+	return b.awaitDurable()
+}
+
+// awaitDurable returns once all commits so far are durable, as far as the backend's own would be.
+func (b *Backend) awaitDurable() error {
 	ticket := barrier.TicketFor(b.conn) // the backend answers after this, so its commit was in the same run of the server
 	err := backend.Barrier(func(sql string) error {
 		for {
@@ -37,7 +42,7 @@ func (b *Backend) vouch(rows ...*Row) error {
 		err = b.Barrier.Secure(context.Background(), b.conn, barrier.Doubt{Ticket: ticket, Applies: b.conn.Applies(b.conn.Settings()), Spared: func() bool { return false }})
 	}
 	if err != nil {
-		return b.lose(fmt.Errorf("a skipped row's rival may not be durable: %w", err))
+		return b.lose(fmt.Errorf("an earlier commit may not be durable: %w", err))
 	}
 	return nil
 }

@@ -51,7 +51,7 @@ func TestLikeRowsFollowEachOther(t *testing.T) {
 		{Arrays, [][]int{{keySlot}}, []int{kindSlot, keySlot}, keySlot, 1},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			var p program
+			p := program{backend: new(Backend)}
 			job := crowdedJob(c.keys, c.searched...)
 			job.Near = c.encoding == Copy
 			if p.arrange(job); len(p.pieces) != 1 || p.pieces[0] != (piece{end: 100, encoding: c.encoding}) {

@@ -80,19 +80,16 @@ func (p *program) takeTurn() {
 // TurnKey returns a hash that is equal on all nodes for two rows whose functions may lock the same row.
 func (r *Row) TurnKey() uint64 { return r.hash(0, r.Form.Shape.Plan.Code.TurnSlots) }
 
-// StuckAfter is how long a flush may wait for the rest of its messages before others end it.
+// StuckAfter is how long a flush may wait for its node before others end it.
 const StuckAfter = 5 * time.Second
 
 // EndStuckSQL takes StuckAfter, and a database or else NULL for its own. It ends the stuck flushes there of the roles whose rights its caller has.
 const EndStuckSQL = `SELECT pg_catalog.concat_ws(' ',
-  pg_catalog.count(pg_catalog.pg_terminate_backend(pid)) FILTER (WHERE application_name = 'pgcarpool flush' AND wait_event = 'ClientRead'
+  pg_catalog.count(pg_catalog.pg_terminate_backend(pid)) FILTER (WHERE application_name = 'pgcarpool flush' AND wait_event IN ('ClientRead', 'ClientWrite')
     AND query_start < pg_catalog.now() - $1::pg_catalog.interval),
   pg_catalog.count(*) FILTER (WHERE wait_event_type = 'Lock') > 0)
 FROM pg_catalog.pg_stat_get_activity(NULL) WHERE xact_start IS NOT NULL AND pg_catalog.pg_has_role(usesysid, 'USAGE')
   AND datid = (SELECT oid FROM pg_catalog.pg_database WHERE datname = coalesce($2::pg_catalog.name, pg_catalog.current_database()))`
-
-// ServerEndsStuckFlushes reports whether there is no need for EndStuckFlushes.
-func (b *Backend) ServerEndsStuckFlushes() bool { return b.conn.TransactionLimit() > 0 }
 
 // EndStuckFlushes ends this role's flushes whose nodes have stopped in the middle of them.
 // It returns how many there were, and whether a backend of the role waits for a lock. A node that resumes learns the true

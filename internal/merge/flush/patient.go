@@ -1,15 +1,29 @@
 package flush
 
-import "time"
+import (
+	"errors"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+)
 
 // A patient flush has one client's row or unit. It holds nothing that others need, so it may wait for locks as that client would.
 
-// FlushPatiently runs such a job. Its LockWait and Timeout are the client's own, so zero is no limit.
-func (b *Backend) FlushPatiently(job *Job) Result {
+// Waiter is that client. A timeout of zero is no limit.
+type Waiter struct {
+	LockTimeout, StatementTimeout time.Duration
+	// StopCancels keeps the client's cancel from the backend from now on, and reports whether it has come.
+	StopCancels func() (cancelled bool)
+}
+
+// FlushPatiently runs such a job.
+func (b *Backend) FlushPatiently(job *Job, w Waiter) Result {
 	usual := b.patience
-	defer func() { b.patience, b.patient = usual, false }()
-	b.patience, b.patient = Patience{Lock: job.LockWait, Statement: job.Timeout}, true
-	job.Timeout, job.Careful = 0, true
+	defer func() { b.patience, b.patient = usual, nil }()
+	b.patience, b.patient = Patience{Lock: w.LockTimeout, Statement: w.StatementTimeout}, &w
+	job.LockWait, job.Careful = w.LockTimeout, true
 	return b.Flush(job)
 }
 
@@ -23,4 +37,26 @@ func (p *program) allowWaits() {
 	}
 	p.set("lock_timeout", limit(p.backend.patience.Lock))
 	p.set("statement_timeout", limit(p.backend.patience.Statement))
+}
+
+// outlastCancels follows a commit, for which the client's cancel is too late. If that has ended the wait for a standby, it waits again.
+func (b *Backend) outlastCancels(end ending) ending {
+	if b.patient != nil && b.patient.StopCancels() && errors.Is(end.uncertain, errUnreplicated) {
+		end.uncertain = b.awaitDurable()
+	}
+	return end
+}
+
+// IsOwnError reports whether a patient flush of one row has had the error that its client's text would.
+// That is a constraint's, a value's, or one that a function has raised. Any other may come from the SQL around the row.
+func (r *Result) IsOwnError(of *plan.Plan) bool {
+	e, refused := wire.Refusal(r.Err)
+	switch {
+	case !refused || r.Cause != batch.BadRow || !r.Named || r.Unbound:
+	case of.Table.Deferred: // the flush has tested that early
+	case len(of.Sequences) > 0 || of.Code != nil && len(of.Code.Sequences) > 0: // its draws are not known
+	default:
+		return inClass(e, classIntegrity, classData) && e.Code != codeCheckFailed || e.Field(wire.FieldRoutine) == "exec_stmt_raise"
+	}
+	return false
 }

@@ -9,7 +9,7 @@ import (
 
 // A flush holds its rows' results and notices until it has committed. If those could be too many, it commits only
 // once it has read them. If they are, it drops them and rolls back, and the rows' sessions stream them.
-// The server must end it if the node stops meanwhile. One without transaction_timeout does so only for an idle block.
+// The server must end it if the node stops meanwhile. Without limitTime it does so only for an idle block.
 
 // maxReplies is several times what a batch is expected to get.
 const maxReplies = 4 << 20
@@ -20,7 +20,7 @@ var errOverflow = errors.New("the batch's results and notices are too large")
 func (p *program) commit() ending {
 	switch {
 	case !p.mayOverflow():
-	case !p.backend.ServerEndsStuckFlushes():
+	case p.backend.patient != nil || p.backend.conn.TransactionLimit() == 0:
 		return p.commitAsBlock()
 	default:
 		if failure := p.readAhead(); failure != nil {

@@ -283,7 +283,7 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 		if findings = append(findings, new(f)); len(findings) == 1 {
 			b.sweep = true // a new table is likely an old one's successor
 			p.begin()
-			if p.call(&readCommitted); b.patient {
+			if p.call(&readCommitted); b.patient != nil {
 				p.allowWaits()
 			} else {
 				p.set("statement_timeout", []byte("0"))

@@ -103,6 +103,11 @@ func (r *Request) InsertNotice(out []byte, o *relay.Op, body []byte) (_ []byte, 
 	return append(out, last...), follows
 }
 
+// HoldsTag reports whether an error for o would take the place of the tag of a Query that has come as far as its commit.
+func (r *Request) HoldsTag(o *relay.Op) bool {
+	return r.Converted() && o.Kind == wire.MsgSync || outrunsText(o)
+}
+
 // outrunsText reports whether a Query has had its last tag early, since a statement of the session's own stands between that and the commit.
 func outrunsText(o *relay.Op) bool {
 	return o != nil && o.Swallows > 0 && o.Done == o.Stmt.Summary.Count
