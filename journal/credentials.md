@@ -10,7 +10,7 @@ Twelve cases had three mistakes: the node's own password had two sources, a new 
 | Fetch and log in for each role at each reload | An operator may put the next password in place ahead of the rotation, and the manual allows that. A reload for another setting would also fail while the source is down |
 | **Fetch for each role that is new to the source, and log in only if no password is known to work** | Chosen. It costs such a reload one short login for each of those roles, outside `max-backends` |
 
-A server that cannot be asked, or whose `pg_hba.conf` keeps the role out of the URL's database, fails no reload: that says nothing of the password.
+A server that cannot be asked, or whose `pg_hba.conf` keeps the role out of every database, fails no reload: that says nothing of the password.
 
 ## Who judges the console in an outage
 

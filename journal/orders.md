@@ -14,7 +14,9 @@ Such a node goes on serving, as the manual promises for a changed password and a
 | **Read the order on a backend of a client's login, and name that one until the node has paused** | Chosen. Any role may read the order. It costs one backend while the fault lasts |
 
 What it costs: the order must heed that name from any role, so a role that sets out to can make the command fail with 55000, which names its process. It cannot make it succeed.
+That is `error-any-role-makes-pause-all-nodes-fail-by-its-application-name`, which stays open: the nodes share no secret by which one could prove the name, and to ignore it would let a node commit in silence.
 If the login has only that one backend, the node reads the order every 250 ms but stays unnamed, since holding it would stop its clients. The command then waits only its half second.
+If the node can get no backend at all, as when pinned clients fill their role's limit, it neither hears nor shows: `wrong-pause-of-all-nodes-misses-a-refused-node-whose-clients-fill-their-limit` stays open. The lease above, for that case alone, is left to try.
 
 ## A successor that lacks the order
 

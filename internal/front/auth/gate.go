@@ -41,6 +41,7 @@ type Database interface {
 	OnOwnRefusal(func(backend.Secret))
 	ConfiguredSecret(context.Context) backend.Secret
 	Home() string
+	Down() bool
 	CheckConsole(user string) (done func())
 	Vouches() bool
 	HasIdentRule(context.Context, backend.Login, backend.Replication) (bool, error)

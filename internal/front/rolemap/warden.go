@@ -20,9 +20,8 @@ import (
 
 // Pool is what a Warden needs of that.
 type Pool interface {
-	QueryOften(ctx context.Context, sql string, args ...string) ([][]string, error)
+	QueryOftenOrAs(ctx context.Context, login backend.Login, sql string, args ...string) ([][]string, error)
 	Expel(login backend.Login, clients []*pool.Told)
-	Down() bool
 	Patience(pool.Class) time.Duration
 }
 
@@ -158,20 +157,27 @@ func (w *Warden) Vet(ctx context.Context, login backend.Login) error {
 	return err
 }
 
-// round outwaits an outage, as a lease does. The pool takes a moment to notice one.
+// round outwaits a fault, as a lease does.
 func (w *Warden) round(struct{}) (_ struct{}, err error) {
-	began := time.Now()
-	for down := began; ; time.Sleep(primary.RecoveryInterval) {
+	for began := time.Now(); ; time.Sleep(primary.RecoveryInterval) {
 		if _, err = w.looks.GetSince(context.Background(), struct{}{}, time.Now()); err == nil {
 			return struct{}{}, nil
-		} else if w.pool.Down() {
-			down = time.Now()
-		}
-		if time.Since(began) > w.pool.Patience(pool.Session) || time.Since(down) > 2*primary.CheckInterval {
+		} else if time.Since(began) > w.pool.Patience(pool.Session) {
 			w.log.Warn("cannot check the roles of role-map", "error", err)
 			return struct{}{}, err
 		}
 	}
+}
+
+// ask falls back on any backend role that has clients.
+func (w *Warden) ask(ctx context.Context, sql string, args ...string) ([][]string, error) {
+	var login backend.Login
+	w.mu.Lock()
+	for login = range w.shared {
+		break
+	}
+	w.mu.Unlock()
+	return w.pool.QueryOftenOrAs(ctx, login, sql, args...)
 }
 
 const codeDenied = "42501"
@@ -181,7 +187,7 @@ func (w *Warden) look(struct{}) (_ struct{}, err error) {
 	began, memberships := time.Now(), ""
 	if !w.withheld || began.Sub(w.reviewed) >= pollEvery {
 		var rows [][]string
-		if rows, err = w.pool.QueryOften(context.Background(), membershipsSQL); err == nil {
+		if rows, err = w.ask(context.Background(), membershipsSQL); err == nil {
 			memberships = rows[0][0]
 		}
 		if w.withheld = wire.HasCode(err, codeDenied); err != nil && !w.withheld {
@@ -230,7 +236,7 @@ func (w *Warden) barred(ctx context.Context, passes []pass) (barred []pass, err 
 		}
 		return "{" + strings.Join(oids, ",") + "}"
 	}
-	rows, err := w.pool.QueryOften(ctx, barredSQL, array(func(p pass) string { return p.role }),
+	rows, err := w.ask(ctx, barredSQL, array(func(p pass) string { return p.role }),
 		array(func(p pass) string { return p.backend.Defaults.Role() }), array(func(p pass) string { return p.backend.Defaults.Database() }))
 	for _, row := range rows {
 		place, _ := strconv.Atoi(row[0]) // the server has printed an integer

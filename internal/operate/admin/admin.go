@@ -106,6 +106,7 @@ func New(configs []Config, node Node, reg prometheus.Registerer, log *slog.Logge
 	a.Reload(configs)
 	a.web = a.newWeb()
 	upgrade.Handle(node.Process, consoleTopic, a.obey)
+	upgrade.Handle(node.Process, newestTopic, a.obey)
 	upgrade.Handle(node.Process, orphansTopic, a.suspectOrphans)
 	upgrade.Handle(node.Process, metricsTopic, func(context.Context, any) (any, error) { return node.Metrics.Gather() })
 

@@ -16,6 +16,7 @@ import (
 
 const (
 	consoleTopic = "console"
+	newestTopic  = "newest" // a process that lacks it runs nothing
 	orphansTopic = "orphans"
 	showLimit    = 10 * time.Second // a stuck process does not hide the others for longer
 )
@@ -161,6 +162,9 @@ func (a *Admin) Order(ctx context.Context, command string) (map[int]Result, erro
 
 func (c *console) ask(ctx context.Context, cmd invocation) (outcome, error) {
 	question := upgrade.Question{Topic: consoleTopic, Steers: cmd.act != nil}
+	if cmd.reach == newestAlone {
+		question.Topic = newestTopic
+	}
 	if cmd.show != nil {
 		question.Within = showLimit
 	}
@@ -171,8 +175,10 @@ func (c *console) ask(ctx context.Context, cmd invocation) (outcome, error) {
 	case len(answers) == 0:
 		return outcome{}, errors.Join(err, errors.New("the node is shutting down"))
 	}
-	if cmd.reach == newestAlone && answers[0].Reply.Absent {
-		return outcome{}, errors.New("the node is being upgraded; send the command on a new connection")
+	if cmd.reach == newestAlone {
+		if answers = answers[:1]; answers[0].Reply.Absent || answers[0].Failure != "" {
+			return outcome{}, errors.New("the node has been upgraded; send the command on a new connection")
+		}
 	}
 	return join(cmd.command, answers), nil
 }

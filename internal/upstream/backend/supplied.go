@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/password"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/credential"
 )
@@ -99,19 +101,44 @@ func (d *Dialer) trySupplied(ctx context.Context, t *target, role string) error 
 	} else if !listed || t.supplied.Accepted(h.key(role)) != "" {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, d.config.ConnectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*d.config.ConnectTimeout)
 	defer cancel()
 	login := Login{Database: t.own.Database, User: role, Secret: password.FromText(text)}
-	_, err = d.tryRoutes(t, h, func(h host) (*Conn, error) {
+	if err = d.knock(ctx, t, h, login); isRejected(err) {
+		for _, login.Database = range d.databases(ctx, h) {
+			if err = d.knock(ctx, t, h, login); !isRejected(err) {
+				break
+			}
+		}
+	}
+	if refusesPassword(err) {
+		return refusalOfSupplied(t.supplied, role, text)
+	}
+	return nil
+}
+
+// knock logs in and out.
+func (d *Dialer) knock(ctx context.Context, t *target, h host, login Login) error {
+	_, err := d.tryRoutes(t, h, func(h host) (*Conn, error) {
 		c, err := connect(ctx, &d.target, h, t.directTLS, d.config.SessionSilence)
 		if err != nil {
 			return nil, err
 		}
 		defer c.Hangup()
-		return nil, c.within(ctx, func() error { return c.logIn(t, login, map[string]string{"user": role, "database": login.Database}) })
+		return nil, c.within(ctx, func() error {
+			return c.logIn(t, login, map[string]string{"user": login.User, "database": login.Database})
+		})
 	})
-	if refusesPassword(err) {
-		return refusalOfSupplied(t.supplied, role, text)
+	return err
+}
+
+// databases returns those of a host that take logins, if the proxy may list them.
+func (d *Dialer) databases(ctx context.Context, h host) []string {
+	c, err := d.DialAt(ctx, h.address, d.Own(), Own, settings.Set{}, func(*Conn) error { return nil })
+	if err != nil {
+		return nil
 	}
-	return nil
+	defer c.Quit()
+	rows, _ := c.Query(ctx, "SELECT datname FROM pg_catalog.pg_database WHERE datallowconn")
+	return slices.Concat(rows...)
 }

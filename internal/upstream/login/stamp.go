@@ -45,6 +45,12 @@ type Rights struct {
 // Known reports whether the proxy has read all of it.
 func (r Rights) Known() bool { return r.database != "" && r.role != "" && r.memberships != "" }
 
+// MayLogIn reports whether the role is known to be there, and to have LOGIN, which is the third value of its row.
+func (r Rights) MayLogIn() bool {
+	values := strings.Split(r.role, ",")
+	return len(values) > 2 && values[2] == "t"
+}
+
 // Limits returns the CONNECTION LIMIT of the role and of the database, which is the last value of each row. One that is not positive is none.
 func (r Rights) Limits() (role, database int) {
 	if _, rest, _ := strings.Cut(r.role, ","); strings.HasPrefix(rest, "t") { // a superuser has neither

@@ -15,7 +15,7 @@ import (
 // pendingSQL names the processes of which no backend has an order's lock, by their instance and address, and those that have a stand-in.
 const pendingSQL = backend.Alike + `SELECT min(split_part(n, ' ', 4)) || ' from ' || COALESCE(min(host(client_addr)), 'a socket') || ', server process ' || min(a.pid)
 FROM pg_stat_get_activity(NULL) a CROSS JOIN concat(application_name) n LEFT JOIN pg_lock_status() l ON (l.pid, locktype, objid, objsubid) = (a.pid, 'advisory', %d, 2)
-WHERE n ~ '^(` + backend.NodePrefix + `|` + linkPrefix + `)' AND usesysid = to_regrole(quote_ident(SESSION_USER)) OR %t AND n ^@ '` + standInPrefix + `'
+WHERE n ~ '^(` + backend.NodePrefix + `|` + linkPrefix + `)' AND usesysid = to_regrole(quote_ident(SESSION_USER)) OR %t AND n LIKE '` + standInPrefix + `%%%s'
 GROUP BY split_part(split_part(n, ' ', 4), '@', 1), n ^@ '` + standInPrefix + `' HAVING count(l.pid) = 0`
 
 const (
@@ -78,7 +78,7 @@ var errOverruled = wire.Errorf("57014", "another order for all nodes has followe
 func (f *Follower) await(ctx context.Context, c *backend.Conn, o order, least time.Duration) error {
 	given, since := time.Now(), time.Now()
 	for tick := time.Tick(pollInterval); ; <-tick {
-		rows, err := c.Script(ctx, fmt.Sprintf(pendingSQL, o.key(), o.pauses))
+		rows, err := c.Script(ctx, fmt.Sprintf(pendingSQL, o.key(), o.pauses, f.fleet()))
 		f.mu.Lock()
 		latest, obeyed := f.latest, f.obeyed
 		f.mu.Unlock()

@@ -86,6 +86,7 @@ type Follower struct {
 	heardOn place  // where it has last read the order, or that there is none
 	givenOn string // the cluster of latest
 	latest  order
+	heldAt  time.Time // when that one paused the process
 	obeyed  order
 	shownOn *backend.Conn   // has the lock for obeyed
 	stands  context.Context // until an order follows latest
@@ -159,7 +160,7 @@ func (f *Follower) hear(found order, c *backend.Conn) (lost order, isLost bool) 
 	defer func() { f.heardOn = here }()
 	switch {
 	case found.at <= f.latest.at:
-		stands := f.latest.pauses && f.pool.Paused() || !f.latest.pauses && found.pauses
+		stands := f.holds() || !f.latest.pauses && found.pauses
 		return f.latest, found != f.latest && stands && f.givenOn == here.system
 	case !found.pauses && here != f.heardOn && !f.endsPause(found, here):
 		f.latest, f.obeyed, f.shownOn = found, found, nil
@@ -170,9 +171,14 @@ func (f *Follower) hear(found order, c *backend.Conn) (lost order, isLost bool) 
 	return order{}, false
 }
 
+// holds reports whether the process is in the pause of the latest order, and has not been resumed since. It needs f.mu.
+func (f *Follower) holds() bool {
+	return f.latest.pauses && f.pool.Paused() && !f.pool.PausedSince().After(f.heldAt)
+}
+
 // endsPause reports whether a RESUME that is found on first meeting a primary can have been meant for the present pause. It needs f.mu.
 func (f *Follower) endsPause(resume order, here place) bool {
-	return f.latest.pauses || f.heardOn != place{} && f.heardOn.system == here.system && resume.at > f.pool.PausedSince().UnixMicro()
+	return f.holds() || f.heardOn != place{} && f.heardOn.system == here.system && resume.at > f.pool.PausedSince().UnixMicro()
 }
 
 // Progress is how far a process has followed the orders. It is shared with other versions.
@@ -214,6 +220,7 @@ func (f *Follower) begin(o order) {
 	if f.latest = o; o.pauses {
 		f.log.Warn("all nodes are paused, until RESUME ALL NODES", "since", time.UnixMicro(o.at))
 		f.pool.Hold() // before the backend that has brought the order opens the gate
+		f.heldAt = time.Now()
 	} else {
 		f.log.Info("all nodes are resumed")
 	}

@@ -2,6 +2,8 @@ package orders
 
 import (
 	"context"
+	"fmt"
+	"hash/crc32"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -11,6 +13,11 @@ import (
 // A node goes on serving while the server refuses its own login, or is full. It then reads the order on a backend of some client's
 // login, which any role may. That backend has this name until the node has paused, so that the order waits for it.
 const standInPrefix = "pgcarpool standing in "
+
+// fleet ends that name, since the nodes of another role have their own orders.
+func (f *Follower) fleet() string {
+	return fmt.Sprintf(" %08x", crc32.ChecksumIEEE([]byte(f.hosts.Own().User)))
+}
 
 const standInInterval = primary.CheckInterval / 2
 
@@ -46,7 +53,7 @@ func (f *Follower) standIn(ctx context.Context, c *backend.Conn, spare bool) {
 		return
 	}
 	name := func(ctx context.Context) error {
-		_, err := c.Query(ctx, nameSQL, standInPrefix+f.pool.Node().Instance())
+		_, err := c.Query(ctx, nameSQL, standInPrefix+f.pool.Node().Instance()+f.fleet())
 		return err
 	}
 	unname := func(ctx context.Context) error {

@@ -21,7 +21,7 @@ func (p *Pool) Deaf() bool {
 // StandIn runs use on a backend of the clients' login that has the most, if it can get one. spare says that they have another.
 func (p *Pool) StandIn(ctx context.Context, use func(c *backend.Conn, spare bool)) {
 	var login backend.Login
-	most := 0
+	most := -1
 	p.mu.Lock()
 	_, full := p.ledger.Full()
 	for a := range p.accounts.All() {
@@ -29,7 +29,7 @@ func (p *Pool) StandIn(ctx context.Context, use func(c *backend.Conn, spare bool
 			login, most = backend.Login{Database: g.Key().Database, User: g.Key().User, Defaults: a.Defaults()}, len(g.Slots())
 		}
 	}
-	if p.unlock(); most == 0 {
+	if p.unlock(); most < 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.connectTimeout())
@@ -50,3 +50,17 @@ func (p *Pool) StandIn(ctx context.Context, use func(c *backend.Conn, spare bool
 
 // Context ends when the pool is closed.
 func (p *Pool) Context() context.Context { return p.ctx }
+
+// QueryOftenOrAs is QueryOften for what any role may ask. While the node can have no backend of its own, a client's login asks.
+func (p *Pool) QueryOftenOrAs(ctx context.Context, login backend.Login, sql string, args ...string) (rows [][]string, err error) {
+	if login.User == "" || !p.Deaf() {
+		return p.QueryOften(ctx, sql, args...)
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.connectTimeout())
+	defer cancel()
+	err = p.WithLogin(ctx, login, func(ctx context.Context, conn *backend.Conn) (err error) {
+		rows, err = conn.QueryPreparedBehind(ctx, []string{"SELECT WHERE pg_catalog.set_config('search_path', 'pg_catalog', true) IS NULL"}, sql, args...)
+		return err
+	})
+	return rows, err
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/login"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 )
@@ -77,7 +78,9 @@ func (p *Pool) hangUp(a ledger.Action) {
 		}
 		p.mu.Lock()
 		defer p.unlock()
-		if !ended && p.ledger.Current(s) && !p.gate.Closed() {
+		// A relay answers a close by itself, and in an outage no census would show a process that has stayed.
+		unheard := a.Verb != ledger.Quit && s.Kind().ServesClients() && p.gate.Paused() && backend.IsTimeout(p.gate.Cause())
+		if (!ended || unheard) && p.ledger.Current(s) && !p.gate.Closed() {
 			p.step(ledger.Linger{Slot: s})
 			p.monitor.Hurry()
 		} else {

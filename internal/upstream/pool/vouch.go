@@ -251,7 +251,8 @@ func (p *Pool) stillAdmits(ctx context.Context, a *logins.Account, secret backen
 	trial, err := p.logInOnce(ctx, a, backend.Login{})
 	if err != nil {
 		refusal, refused := errors.AsType[*backend.Refusal](err)
-		return false, refused && refusal.Bars()
+		// The server tests the password first, so a supplied one that it refuses may hide that the role is shut out.
+		return false, refused && (refusal.Bars() || refusal.Unsupplied() && stamp != logins.Stamp{} && !stamp.Rights.MayLogIn())
 	}
 	trial.Conn.Quit() // nobody has asked for it, and its database may be about to be dropped
 	trial.Release()
