@@ -69,7 +69,7 @@ func (all *Accounts) Open(login backend.Login, kind backend.Kind) *Account {
 		all.effects.Step(ledger.Enrol{Group: a.group})
 		a.tendLending(time.Now())
 	}
-	if a.secret.IsZero() && !a.supplied {
+	if a.secret.IsZero() && !login.Secret.IsZero() && !a.supplied {
 		a.secret = login.Secret
 	}
 	if a.defaults == nil {

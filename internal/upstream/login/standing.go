@@ -179,7 +179,7 @@ func (s *Standing) depends(c cohort) bool { return !s.waived && !c.secret.IsZero
 // Judge notes which secrets were valid at a time, where the server asks for none.
 func (s *Standing) Judge(valid func(backend.Secret) bool, asked time.Time) {
 	for key, c := range s.secrets {
-		if c.outdated = s.depends(key) && !valid(key.secret); !c.outdated && !c.doubted {
+		if c.outdated = !s.waived && key.secret != (backend.Secret{}) && !valid(key.secret); !c.outdated && !c.doubted {
 			c.good = latest(c.good, asked)
 		}
 	}
