@@ -40,7 +40,7 @@ Testers then found a leaked role, a row in the wrong schema, a lost timeout, a s
 | Move the transaction when a statement does not fit | It would lose its locks and its snapshot, and nothing may run twice |
 | **Lend only to a request that is known in full, and has one statement** | Chosen. It is judged before it has a backend, so only DDL can still refuse it |
 
-**The price** is high where it applies. With more busy sets than backends, each transaction block or pipeline costs a login again: 150 tenants who took turns made 95 logins in 95 transactions.
+**The price** is high where it applies. With more busy sets than backends, each transaction block or pipeline costs a login again: 150 tenants who took turns made 87 transactions in 4 s, each with a login, against 2,400 with none. That is one run each, on three busy cores.
 A database paid that already if it had any function with `EXECUTE` or a handler, or once a transaction had reached a domain. Tenants that `SET` their path do not pay it.
 
 ## Code that comes and goes
