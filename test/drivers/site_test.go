@@ -84,7 +84,7 @@ func (s *site) insertTogether(t *testing.T, clients ...*client) []int64 {
 	return s.insertAll(t, clients, func() {})
 }
 
-// insertGathered is insertTogether, but locks the table until all of the rows have reached the proxy.
+// insertGathered is insertTogether, but locks the table's sequence until all of the rows have reached the proxy. A Parse would wait for the table.
 // If that has one flush at a time, which outwaits the lock, all but the first then share a batch.
 func (s *site) insertGathered(t *testing.T, clients []*client) []int64 {
 	t.Helper()
@@ -92,7 +92,7 @@ func (s *site) insertGathered(t *testing.T, clients []*client) []int64 {
 		_, err := s.db.Exec(t.Context(), sql)
 		harness.Must(t, err)
 	}
-	exec("BEGIN; LOCK history IN SHARE MODE")
+	exec("BEGIN; ALTER SEQUENCE history_id_seq NO CYCLE")
 	return s.insertAll(t, clients, func() {
 		harness.Eventually(t, "the rows to wait", func() bool {
 			exec("SELECT pg_stat_clear_snapshot()")
@@ -102,7 +102,7 @@ func (s *site) insertGathered(t *testing.T, clients []*client) []int64 {
 			metrics := s.proxy.Metrics(t)
 			return metrics.Parked()+len(passed) >= len(clients) || metrics.Sum("pgcarpool_backend_waiters", `class="flush"`) > 0
 		})
-		exec("COMMIT")
+		exec("ROLLBACK")
 	})
 }
 

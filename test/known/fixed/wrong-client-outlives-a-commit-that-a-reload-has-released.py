@@ -15,7 +15,7 @@ def attempt(site, write):
     pair.hold_checks()
     pair.primary.sql("ALTER SYSTEM SET synchronous_standby_names = ''", "SELECT pg_reload_conf()")
     assert pair.client.read().ok
-    expect(not pair.outlives_failover(), f"the client has outlived the row of {write}")
+    expect(not pair.outlives_failover(may_ask=True), f"the client has outlived the row of {write}")
 
 
 def case(site):

@@ -10,7 +10,7 @@ def case(site):
     pair = SynchronousPair(site, synchronous=False, max_prepared_transactions=5)
     pair.stall_standby()
     pair.client.must("BEGIN; INSERT INTO t VALUES ('last'); " + ("COMMIT" if CONTROL else "PREPARE TRANSACTION 'last'"))
-    expect(not pair.outlives_failover(), "the client has outlived its transaction")
+    expect(not pair.outlives_failover(may_ask=True), "the client has outlived its transaction")
 
 
 main(case)
