@@ -34,7 +34,7 @@ func (s *session) legs(to []convoy.Leg, st *prepared.Statement) []convoy.Leg {
 // board puts the current request in a convoy, if it may ride. Then answerRead must follow.
 func (s *session) board(st *prepared.Statement) bool {
 	r := &s.current
-	if r.Continues && !s.batchReads || !s.mayRide(st) || s.signals.Cancelled() || !r.Simple && !s.statements.MayMerge(st) ||
+	if r.Continues && !s.batchReads || !s.mayRide(st) || s.readsLost(st) || s.signals.Cancelled() || !r.Simple && !s.statements.MayMerge(st) ||
 		!s.rider.Board(s.legs(make([]convoy.Leg, 0, sqltext.MaxStatements), st), s.in.Docked) {
 		return false
 	}

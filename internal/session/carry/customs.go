@@ -2,60 +2,50 @@ package carry
 
 import (
 	_ "embed"
+	"encoding/hex"
+	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
-	"time"
+	"unicode/utf8"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
 //go:embed customs.sql
 var customsSQL string
 
-// Customs is the custom settings that one database's definitions name. The server cannot list those that a session has,
-// so a sweep asks for these. It is safe for concurrent use.
+// Customs is the custom settings that one database's definitions name, and those that its clients' statements have read.
+// The server cannot list those that a session has, so a sweep asks for these. All are in UTF8. It is safe for concurrent use.
 type Customs struct {
-	mu      sync.Mutex
+	mu      sync.RWMutex
 	names   []string
 	version string
 	read    plain.Moment
-	next    time.Time // until which they are not read again
+	asked   map[string]bool
 }
 
-// A search that takes longer than cheapSearch is repeated so seldom that it keeps a backend busy for one part in searchShare.
-const (
-	cheapSearch = 20 * time.Millisecond
-	searchShare = 20
-)
-
-// Names returns those that the definitions have had since a moment, and any earlier ones. After an error there may be more.
+// Names returns, in order, those that the definitions have had since a moment, and any earlier ones. After an error there may be more.
 func (c *Customs) Names(ask catalog.Ask, since plain.Moment) ([]string, error) {
-	c.mu.Lock()
-	names, version, due := c.names, c.version, c.read <= since && time.Now().After(c.next)
-	c.mu.Unlock()
+	c.mu.RLock()
+	names, version, due := c.names, c.version, c.read <= since
+	c.mu.RUnlock()
 	if !due {
 		return names, nil
 	}
-	began, moment := time.Now(), plain.Now()
+	moment := plain.Now()
 	rows, err := ask(customsSQL, version)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(rows) == 1 { // the version alone, which is what the next search will cost
-		c.next = time.Now().Add(searchShare * (time.Since(began) - cheapSearch))
-	}
 	c.names = slices.Clone(c.names) // callers keep the old list
 	for _, row := range rows {
-		switch what, text := row[0], row[1]; what {
-		case "version":
-			c.version, c.read = text, moment
-		case "constant":
-			c.add(constantText(text))
-		default:
-			c.add(text)
+		if row[0] == "version" {
+			c.version, c.read = row[1], moment
+		} else if name, _ := hex.DecodeString(row[1]); mayBeName(string(name)) {
+			c.names = append(c.names, settings.FoldName(string(name)))
 		}
 	}
 	slices.Sort(c.names)
@@ -63,21 +53,36 @@ func (c *Customs) Names(ask catalog.Ask, since plain.Moment) ([]string, error) {
 	return c.names, err
 }
 
-func (c *Customs) add(name string) {
-	notOfName := func(r rune) bool { return r != '.' && r != '_' && (r < 'a' || r > 'z') && (r < '0' || r > '9') }
-	name = settings.FoldName(name)
-	if settings.IsCustom(name) && !strings.ContainsFunc(name, notOfName) {
-		c.names = append(c.names, name)
+// mayBeName reports whether a text is safe to ask for, and could be a custom setting's name.
+func mayBeName(text string) bool {
+	notOfName := func(r rune) bool {
+		return r < utf8.RuneSelf && !strings.ContainsRune("._$", r) && (r < 'a' || r > 'z') && (r < '0' || r > '9')
+	}
+	return settings.IsCustom(text) && utf8.ValidString(text) && !strings.ContainsFunc(settings.FoldName(text), notOfName)
+}
+
+// NoteAsked takes the names that a statement may read. It keeps the first few.
+func (c *Customs) NoteAsked(names []string) {
+	const most, longest = 1024, 128
+	for _, name := range names {
+		c.mu.RLock()
+		skip := c.asked[name] || len(c.asked) >= most
+		c.mu.RUnlock()
+		if skip || len(name) > longest || !mayBeName(name) || !sqltext.IsASCII([]byte(name)) { // the server's encoding may lack any other
+			continue
+		}
+		c.mu.Lock()
+		if c.asked == nil {
+			c.asked = map[string]bool{}
+		}
+		c.asked[name] = true
+		c.mu.Unlock()
 	}
 }
 
-// constantText reads a constant of type text from its bytes, as a parsed definition lists them.
-func constantText(numbers string) string {
-	const header = 4
-	var text []byte
-	for _, number := range strings.Fields(numbers)[header:] {
-		n, _ := strconv.Atoi(number)
-		text = append(text, byte(n))
-	}
-	return string(text)
+// Asked returns those.
+func (c *Customs) Asked() []string {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return slices.Collect(maps.Keys(c.asked))
 }

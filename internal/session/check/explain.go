@@ -99,6 +99,9 @@ func (c *Checker) stampsHold(db *schema.Database, others lease.Reads, asciiSafe 
 		c.Execute(lease.OwnPath, relay.Asked())
 		c.Execute(lease.Stamp, relay.Asked(), args...)
 	})
+	if len(rows) > 0 && rows[0][len(c.stamps)] == "f" {
+		c.CodeMovedAt = plain.Now()
+	}
 	return len(rows) > 0 && c.stamps.Take(args, rows[0])
 }
 

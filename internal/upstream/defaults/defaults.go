@@ -45,10 +45,10 @@ type values struct {
 	readAt    time.Time    // they have the effect of each reload that the node had noted by then
 }
 
-// ValuesSQL returns the rows for TakeValues. It costs a millisecond, so only Internal backends run it. Two settings decide
+// ValuesSQL returns the rows for TakeValues. It costs a millisecond, so only Internal backends run it. Three settings decide
 // whether triggers fire and rights are checked, so no backend is better than one with another value.
 const ValuesSQL = `SELECT name, reset_val, settable, context <> 'user' FROM pg_catalog.pg_show_all_settings(),
-LATERAL (SELECT context = 'user' OR name IN ('session_replication_role', 'lo_compat_privileges')
+LATERAL (SELECT context = 'user' OR name IN ('session_replication_role', 'lo_compat_privileges', 'event_triggers')
   OR context = 'superuser' AND pg_catalog.has_parameter_privilege(name, 'SET')) s (settable)
 WHERE settable OR name LIKE '%.%' ORDER BY pg_catalog.lower(name) COLLATE "C"`
 
@@ -238,7 +238,8 @@ func (d *Defaults) Restoring(current *Defaults) (params settings.Set) {
 	return params
 }
 
-// keepsVital reports whether a default, which is empty if there is none, leaves one of ValuesSQL's two settings its value.
+// keepsVital reports whether a default, which is empty if there is none, leaves one of ValuesSQL's three settings its value.
 func keepsVital(name, value, now string) bool {
-	return name == "session_replication_role" && strings.EqualFold(value, cmp.Or(now, "origin")) || name == "lo_compat_privileges" && isOn(value) == isOn(now)
+	return name == "session_replication_role" && strings.EqualFold(value, cmp.Or(now, "origin")) || name == "lo_compat_privileges" && isOn(value) == isOn(now) ||
+		name == "event_triggers" && isOn(value) == isOn(cmp.Or(now, "on"))
 }

@@ -60,5 +60,8 @@ func (e *Env) HasForeignName(f *plain.State) bool {
 	for name := range e.Settings.All() {
 		names = append(names, name)
 	}
-	return slices.ContainsFunc(names, func(name string) bool { return !sqltext.IsASCII([]byte(name)) })
+	return slices.ContainsFunc(names, IsForeign)
 }
+
+// IsForeign reports whether a name has a character beyond ASCII.
+func IsForeign(name string) bool { return !sqltext.IsASCII([]byte(name)) }

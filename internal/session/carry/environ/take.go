@@ -1,6 +1,7 @@
 package environ
 
 import (
+	"encoding/hex"
 	"slices"
 	"strings"
 
@@ -159,7 +160,26 @@ func (t *Taking) mayBeRefused(row []string) bool {
 
 // MadeAmong returns those of some custom settings that the server does not list, and that the session has made.
 func (t *Taking) MadeAmong(names []string) ([]string, error) {
-	return t.unlistedWhere(names, "pg_catalog.texteq(pg_catalog.current_setting(n), '') OR pg_catalog.textne(pg_catalog.current_setting(n), pg_catalog.set_config(n, NULL, true))")
+	return t.unlistedWhere(names, isMade)
+}
+
+const isMade = "pg_catalog.texteq(pg_catalog.current_setting(n), '') OR pg_catalog.textne(pg_catalog.current_setting(n), pg_catalog.set_config(n, NULL, true))"
+
+// HasMadeAny is MadeAmong for names in UTF8 that the client's encoding may lack.
+func (t *Taking) HasMadeAny(names []string) (bool, error) {
+	if len(names) == 0 {
+		return false, nil
+	}
+	encoded := make([]string, len(names))
+	for i, name := range names {
+		encoded[i] = hex.EncodeToString([]byte(name))
+	}
+	rows, err := t.Line.Ask(relay.Query{SQL: `SELECT FROM pg_catalog.unnest(` + sqltext.TextArray(encoded) + `) h, pg_catalog.convert_from(pg_catalog.decode(h, 'hex'), 'UTF8') n` + whereUnlisted(isMade)})
+	return len(rows) > 0, err
+}
+
+func whereUnlisted(condition string) string {
+	return "\nWHERE CASE WHEN 'NO_SHOW_ALL' OPERATOR(pg_catalog.=) ANY (pg_catalog.pg_settings_get_flags(n)) THEN " + condition + " END"
 }
 
 // unlistedWhere returns those of some custom settings that the server does not list, and that meet a condition on their name n.
@@ -167,8 +187,7 @@ func (t *Taking) unlistedWhere(names []string, condition string) ([]string, erro
 	if len(names) == 0 {
 		return nil, nil
 	}
-	rows, err := t.Line.Ask(relay.Query{SQL: `SELECT n FROM pg_catalog.unnest(` + sqltext.TextArray(slices.Compact(slices.Sorted(slices.Values(names)))) + `) n
-WHERE CASE WHEN 'NO_SHOW_ALL' OPERATOR(pg_catalog.=) ANY (pg_catalog.pg_settings_get_flags(n)) THEN ` + condition + ` END`})
+	rows, err := t.Line.Ask(relay.Query{SQL: `SELECT n FROM pg_catalog.unnest(` + sqltext.TextArray(slices.Compact(slices.Sorted(slices.Values(names)))) + `) n` + whereUnlisted(condition)})
 	return slices.Concat(rows...), err
 }
 
