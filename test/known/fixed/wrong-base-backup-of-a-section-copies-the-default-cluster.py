@@ -16,7 +16,7 @@ def case(site):
     shop, billing = site.postgres(), site.postgres()
     billing.stop()
     billing.data += "-own"
-    billing.initdb()  # the rig's clusters are copies of one
+    billing.program("initdb", "-N", "-A", "trust", "-U", "postgres", "-E", "UTF8", "--locale=C", "-D", billing.data)  # the rig's clusters are copies of one
     billing.configure()
     billing.start()
     names = {shop.value(SYSTEM): "shop", billing.value(SYSTEM): "billing"}
