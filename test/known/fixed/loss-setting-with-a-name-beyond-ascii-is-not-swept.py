@@ -18,7 +18,9 @@ def case(site):
     for i, name in enumerate(NAMES):
         read = f"SELECT current_setting('{name}', true)"
         server.sql(f"INSERT INTO commands VALUES ({2 * i}, 'SET {name} = 1'), ({2 * i + 1}, 'SET {name}2 = 2')", f"CREATE VIEW shown{2 * i} AS {read}")
-        server.sql(f"CREATE FUNCTION read{i}() RETURNS text LANGUAGE sql AS $q${read.replace(name, name + '2')}$q$; CREATE VIEW shown{2 * i + 1} AS SELECT read{i}()")
+        server.sql(
+            f"CREATE FUNCTION read{i}() RETURNS text LANGUAGE sql AS $q${read.replace(name, name + '2')}$q$; CREATE VIEW shown{2 * i + 1} AS SELECT read{i}()"
+        )
 
     def play(endpoint, encoding, i):
         client = endpoint.wire(client_encoding=encoding)
