@@ -16,7 +16,7 @@ It costs a study two round trips, and one more reading of the facts where there 
 **The description.** The shared check first parses `DELETE FROM ONLY t`, which takes the lock, needs no right and plans nothing. That is one small Parse for each table of a check, in the same round trip.
 If the table stays locked, the client's own Parse waits on one of the backends that blocked rows may have. As a plain statement it could have taken them all.
 
-**The first Bind.** Directly a flushed Parse holds its lock until the Sync. A node cannot hold one for each client, so a migration can come between.
+**The Binds of its transaction.** Directly a flushed Parse holds its lock until the Sync. A node cannot hold one for each client, so a migration can come between.
 To refuse such a Bind would fail some inserts in nearly every migration under load. So the statement is parsed again with only its declared types, and text is read by the new ones.
 A binary value keeps its type among integers and among strings, and otherwise gets 0A000. Behind a Sync the old types hold, as they do directly.
 

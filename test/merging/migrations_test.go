@@ -151,5 +151,7 @@ func (m *migrating) behindAFlush() {
 		m.admin(m.migration() + "; COMMIT")
 	}
 	m.twin.Do(synced(m.parse("NULL")))
-	m.compareRows(m.node.Do(bindAs("node")), m.twin.Do(bindAs("twin")))
+	earlier := m.random.IntN(3) // rows under the same Sync
+	batch := func(way string) harness.Step { return append(slices.Repeat(bindAs(way)[:2], earlier), bindAs(way)...) }
+	m.compareRows(m.node.Do(batch("node")), m.twin.Do(batch("twin")))
 }

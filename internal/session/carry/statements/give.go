@@ -34,6 +34,11 @@ func (c *Carrier) setCopy(name []byte, st *prepared.Statement, has prepared.Copy
 	}
 }
 
+// outdateCopy has a statement's next use parse it again.
+func (c *Carrier) outdateCopy(name []byte, st *prepared.Statement) {
+	c.setCopy(name, st, min(c.copyOf(name, st), prepared.StandIn))
+}
+
 // Has reports whether the backend has at least such a copy of a statement, and one that needs no rewriting.
 func (c *Carrier) Has(name []byte, st *prepared.Statement, least prepared.Copy) bool {
 	rewritten := c.Rewrites(st)

@@ -8,14 +8,15 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 )
 
-// Until its Sync a Parse holds its tables, so directly the types that it has inferred are still the columns' at its first Bind.
+// Until its Sync a Parse holds its tables, so directly the types that it has inferred are still the columns' at each Bind.
 // Through a node a migration may come between. A value must then not pass through the old type, which may drop its zone or its digits.
 
-// HasUnheldTypes reports whether st's Parse is of the present transaction, and has inferred a type that no Bind has used yet.
+// HasUnheldTypes reports whether st's Parse is of the present transaction, and has inferred a type.
 func (c *Client) HasUnheldTypes(st *prepared.Statement) bool {
 	return c.IsNew(st) && st.Desc != nil && st.Source == nil && !slices.Equal(st.Desc.Params, st.Declared)
 }
@@ -25,22 +26,36 @@ func (c *Carrier) followsParse(st *prepared.Statement) bool {
 	return c.client.IsNew(st) && c.Line.Txn.Idle() && !c.Line.Bound
 }
 
-// giveRetyped is Give for such a statement whose Parse would now infer other types. It reports whether st is one.
-func (c *Carrier) giveRetyped(b *wire.Bind, name []byte, st *prepared.Statement) (bool, error) {
-	l := c.Line
-	if st == nil || !c.client.HasUnheldTypes(st) || !c.followsParse(st) || c.copyOf(name, st) != prepared.Absent || !c.summary(st).Plannable {
-		return false, nil
+// inferAgain returns the types that such a statement's Parse would find now, if it has held no lock on this backend, and otherwise nil.
+// It asks once in a request, and so takes the locks for all of that request's Binds.
+func (c *Carrier) inferAgain(st *prepared.Statement) ([]uint32, error) {
+	l, r := c.Line, c.Request
+	if st == nil || !c.client.HasUnheldTypes(st) || st.At > c.holder.Lease().Since || !c.summary(st).Plannable || c.Refuses() {
+		return nil, nil
+	} else if types, asked := r.inferred[st]; asked {
+		return types, nil
+	} else if l.Bound && (c.Reach.Kinds.Has(plain.Definitions) || st.Lookup != c.client.lookup()) { // a change may be the client's own
+		return nil, nil
 	}
-	told := st.Desc
 	l.Drop(relay.OwnName)
 	l.Parse(relay.OwnName, st.SQL, st.Declared, relay.Hidden())
 	l.Describe(wire.KindStatement, relay.OwnName, relay.Op{Hidden: true, Learns: true})
 	l.Drop(relay.OwnName)
-	c.Request.locks = true
-	if err := l.CatchUp(); err != nil || slices.Equal(l.Answer.Params, told.Params) || len(b.Params) != len(told.Params) || !b.ParamFormats.Fits(len(b.Params)) {
+	r.locks = true
+	if err := l.CatchUp(); err != nil {
+		return nil, err
+	}
+	put(&r.inferred, st, slices.Clone(l.Answer.Params))
+	return r.inferred[st], nil
+}
+
+// giveRetyped is Give for a statement for which those are others than its client was told. It reports whether st is one.
+func (c *Carrier) giveRetyped(b *wire.Bind, name []byte, st *prepared.Statement) (bool, error) {
+	now, err := c.inferAgain(st)
+	if now == nil || slices.Equal(now, st.Desc.Params) || len(b.Params) != len(now) || !b.ParamFormats.Fits(len(b.Params)) {
 		return false, err
 	}
-	types := slices.Clone(l.Answer.Params)
+	told, types := st.Desc, slices.Clone(now)
 	for i, old := range told.Params {
 		if types[i] == old || b.Params[i] == nil || b.ParamFormats.At(i) != wire.Binary {
 			continue
@@ -50,9 +65,10 @@ func (c *Carrier) giveRetyped(b *wire.Bind, name []byte, st *prepared.Statement)
 		types[i] = old
 	}
 	st.Desc = &merge.Description{Params: types, Fields: told.Fields}
-	err := c.Give(name, st)
+	c.outdateCopy(name, st)
+	err = c.Give(name, st)
 	st.Desc = told
-	c.setCopy(name, st, min(c.copyOf(name, st), prepared.StandIn)) // later uses have the types that the client was told
+	c.outdateCopy(name, st) // later transactions have the types that the client was told
 	return true, err
 }
 

@@ -34,7 +34,7 @@ func (c *Carrier) guard(name []byte, st *prepared.Statement, text *Text) error {
 		return err
 	} else if c.client.SpoilsRetries { // it would not show the error, so the node does what it would
 		st.Kept, st.Beside = 0, c.client.Temporaries
-		c.setCopy(name, st, min(c.copyOf(name, st), prepared.StandIn))
+		c.outdateCopy(name, st)
 		return nil
 	}
 	return c.refuse(sqlerr.Server("ERROR", "0A000", "a prepared statement must be prepared again, since "+why, "plancache.c", "RevalidateCachedQuery"))

@@ -142,6 +142,8 @@ type Request struct {
 	locks   bool         // a Parse of the client's holds its tables until the Sync
 	parsing parsingState // how far Env.Parsing has kept up with them
 
+	inferred map[*prepared.Statement][]uint32 // see inferAgain
+
 	// What is added ahead of the Query's EXECUTE commands, by their places.
 	inText   map[int]string // the PREPARE of what they execute
 	renewals map[int]string // or else what tells its calls which values the backend lacks
