@@ -21,10 +21,14 @@ def case(site):
             migrator.must(MIGRATE)
         client.send(Parse(INSERT), Describe("S"), FLUSH).read("n")
         migrator.send(Query("SELECT" if CONTROL else MIGRATE))
-        assert until(lambda: server.sql("SELECT FROM pg_locks WHERE NOT granted UNION ALL SELECT FROM pg_attribute WHERE attrelid = 'visits'::regclass AND atttypid = 1184"))
+        assert until(
+            lambda: server.sql(
+                "SELECT FROM pg_locks WHERE NOT granted UNION ALL SELECT FROM pg_attribute WHERE attrelid = 'visits'::regclass AND atttypid = 1184"
+            )
+        )
         reply = client.send(*[Bind(NOON), Execute()] * 3, SYNC).read()
         assert migrator.read().ok and (reply.ok or reply.code == "0A000"), reply  # a clear refusal would do
-        return sorted({at for at, in server.sql("SELECT at AT TIME ZONE 'UTC' FROM visits")})
+        return sorted({at for (at,) in server.sql("SELECT at AT TIME ZONE 'UTC' FROM visits")})
 
     same(stored(server), stored(site.proxy(server)), f"times in UTC of the confirmed inserts of {NOON}")
 
