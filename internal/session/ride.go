@@ -7,7 +7,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/convoy"
-	"github.com/pgcarpool/pgcarpool/internal/session/convoy/form"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
 	"github.com/pgcarpool/pgcarpool/internal/session/request"
@@ -104,7 +103,7 @@ func (s *session) lookUpRerun() error {
 
 // refusesRerun fails the request, unless those reads are now shown to have left nothing.
 func (s *session) refusesRerun() bool {
-	doubted := func(v *plain.Verdict) bool { return v.Verified() <= s.rider.Rerun().Since || form.TraceOf(v) != "" }
+	doubted := func(v *plain.Verdict) bool { return v.Verified() <= s.rider.Rerun().Since || !v.EndsWithRollback() }
 	switch {
 	case !slices.ContainsFunc(s.rerunVerdicts(), doubted):
 		return false

@@ -352,8 +352,10 @@ func (t *trip) fail(rest []step, e *wire.Error) {
 			t.blame(s.read, form.Failed)
 		}
 	}
+	// A Parse or Bind may have computed a constant, unless it has stopped at a table's lock, outside any function.
+	computed := s.kind == executes || s.kind < own && (e == nil || e.Code != codeLocked || e.Field(wire.FieldContext) != "")
 	for _, skipped := range rest {
-		if skipped.kind == executes && (s.kind >= own || skipped.read != s.read) { // it has not run
+		if skipped.kind == executes && (!computed || skipped.read != s.read) { // it has not run
 			confirm(t.reads[skipped.read : skipped.read+1])
 		}
 	}

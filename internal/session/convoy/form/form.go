@@ -130,15 +130,15 @@ func (f *Form) Judge(v *plain.Verdict) *Proof {
 }
 
 func obstacleIn(v *plain.Verdict) string {
-	trace := TraceOf(v)
+	trace := traceOf(v)
 	if trace == "" && v.Kinds.Has(plain.RunsCode) && (!v.Held().Covered || !v.Held().Undoable) {
 		return "it runs a function that raises notices, or whose plans cannot be shared"
 	}
 	return trace
 }
 
-// TraceOf says why a read may show its transaction, or leave something that no rollback undoes. It is a whitelist.
-func TraceOf(v *plain.Verdict) string {
+// traceOf says why a read may show its transaction, or leave something that no rollback undoes. It is a whitelist.
+func traceOf(v *plain.Verdict) string {
 	switch {
 	case v.Level == plain.Owner:
 		return v.Cause.String()
