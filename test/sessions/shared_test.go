@@ -92,9 +92,6 @@ func TestGuardedStatementEndsAsDirectly(t *testing.T) {
 			if p.sql != secret {
 				name += " without functions"
 			}
-			if p.change == overload { // a direct session would keep the plan of its Parse
-				p.change += "; CREATE SCHEMA passing"
-			}
 			p.sql, p.messages, p.guards = inline(p.sql), inline(p.messages), 2
 			plays[name] = p
 		}
@@ -129,6 +126,9 @@ func TestGuardedStatementEndsAsDirectly(t *testing.T) {
 				})
 				if play.change != "" {
 					admin(play.change)
+				}
+				if play.change == overload && play.guards > 0 { // a direct session would keep the plan of its Parse. The node gets no such help
+					s.direct.As("postgres", "").Exec(t, "CREATE SCHEMA passing")
 				}
 				if both(next, play.messages); play.beside != "" {
 					both(b, play.beside)
