@@ -34,8 +34,8 @@ var (
 
 // Table is a table's facts, with the statement that checks that they still hold. It is safe for concurrent use.
 //
-// The check follows a flush's inserts, when the table is locked, and precedes
-// its commit, which it prevents by failing. It seldom reads the catalog. It holds the
+// The check comes both ahead of a flush's inserts and behind them, when all that they
+// touch is locked. It prevents the commit by failing. It seldom reads the catalog. It holds the
 // literal 'now', which the server reads when it parses the statement, and the
 // server parses it again whenever a relation that it names has changed. So the
 // literal is a stamp: while it equals the one seen before the version was last
@@ -57,7 +57,6 @@ type Table struct {
 	verified      atomic.Int64  // when the latest check that passed began
 	confirmed     atomic.Int64  // the same as a moment, and zero before the first
 	ownChecksTill atomic.Int64  // a moment
-	led           atomic.Int64  // when a check last came before the rows
 	warned        atomic.Int64  // see warnOthers
 	largeTill     atomic.Int64  // soon after its last large flush
 	shunTill      atomic.Int64  // a sequence has been found locked, which its functions may not need
@@ -180,12 +179,8 @@ func (t *Table) OID() uint32 { return t.facts.OID }
 // Retire says that the table has changed, so that backends may let go of its statements.
 func (t *Table) Retire() { t.retired.Store(true) }
 
-// leadInterval is how often a check also comes before the rows, so that a change which is already there wastes no IDs.
-// After a run of crowdedFlushes that each had several rows, no client can tell a gap from the others' IDs.
-const (
-	leadInterval, crowdedLeadInterval = 10 * time.Millisecond, time.Second
-	crowdedFlushes                    = 32
-)
+// A table is crowded after a run of so many flushes that each had several rows. No client can then tell a gap from the others' IDs.
+const crowdedFlushes = 32
 
 // noteCommit records a flush of so many rows, on any tables.
 func (t *Table) noteCommit(rows int, began time.Duration) {
@@ -201,20 +196,6 @@ func (t *Table) noteCommit(rows int, began time.Duration) {
 }
 
 func (t *Table) isCrowded() bool { return t.crowded.Load() >= crowdedFlushes }
-
-func (t *Table) dueBeforeRows(now time.Duration, wide bool) bool {
-	interval := leadInterval
-	if wide || t.isCrowded() {
-		interval = crowdedLeadInterval
-	}
-	// A backend that is listing its role's groups just as a GRANT commits can keep the old list. An insert
-	// that waits for its table's lock has not begun that list, so nothing that precedes the lock may either.
-	if now < time.Duration(t.led.Load())+interval || len(t.facts.PolicyRoles) > 0 {
-		return false
-	}
-	t.led.Store(int64(now))
-	return true
-}
 
 // noStamp equals no stamp, so a check that is given it must compare the version.
 var noStamp = make([]byte, 8)

@@ -2,7 +2,6 @@ package flush
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -98,12 +97,6 @@ func (p *program) stamped() []*Table {
 		return p.tables
 	}
 	return p.unlooked
-}
-
-// lookAhead keeps rows from meeting a change that is long there, as a check before them would.
-func (p *program) lookAhead() {
-	isRecent := func(t *Table) bool { return momentOf(p.began) < moment(t.confirmed.Load())+crowdedLeadInterval }
-	p.lookAtTables(&p.backend.looks.ahead, slices.DeleteFunc(slices.Clone(p.looked), isRecent))
 }
 
 // lookAtTables queues the check of some tables.
