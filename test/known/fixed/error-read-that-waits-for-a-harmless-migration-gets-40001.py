@@ -20,21 +20,26 @@ MIGRATIONS = {
 
 def case(site):
     server = site.postgres(autovacuum="off", fsync="off")
-    server.sql("CREATE ROLE app LOGIN; CREATE FUNCTION is_email(text) RETURNS bool IMMUTABLE RETURN $1 LIKE '%@%'; CREATE DOMAIN email AS text CHECK (is_email(VALUE))")
+    server.sql(
+        "CREATE ROLE app LOGIN; CREATE FUNCTION is_email(text) RETURNS bool IMMUTABLE RETURN $1 LIKE '%@%'; CREATE DOMAIN email AS text CHECK (is_email(VALUE))"
+    )
     node, admin = site.proxy(server, "--max-backends", "12"), server.wire()
     crowd, errors = [node.wire(user="app") for _ in range(40)], collections.Counter()
     merged = lambda: node.count('pgcarpool_reads_total{outcome="merged"}')
+
+    def send(table):
+        return [client.send(Query(f"SELECT name FROM {table} WHERE id = 1")) for client in crowd]
+
     for turn in range(5):
         for n, (name, migration) in enumerate(MIGRATIONS.items()):
             table = f"users_{turn}_{n}"
             admin.must(f"CREATE TABLE {table} AS SELECT 1 AS id, 'ann' AS name; GRANT SELECT ON {table} TO app")
-            send = lambda: [client.send(Query(f"SELECT name FROM {table} WHERE id = 1")) for client in crowd]
             before, deadline = merged(), time.monotonic() + 30
             while merged() < before + 200:
-                if not all([client.read().ok for client in send()]) or time.monotonic() > deadline:
+                if not all(client.read().ok for client in send(table)) or time.monotonic() > deadline:
                     raise RuntimeError("reads did not merge")
             admin.must("BEGIN; " + ("ALTER TABLE @ ADD n int" if CONTROL else migration).replace("@", table))
-            send()
+            send(table)
             time.sleep(0.002 * turn)
             admin.must("COMMIT")
             errors.update((name, reply.code) for reply in [client.read() for client in crowd] if reply.rows != [("ann",)])

@@ -25,7 +25,7 @@ def case(site):
     for turn in range(6):
         table, way = f"orders_{turn}", ("insert", "call")[turn % 2]
         trigger = f"CREATE TRIGGER audit BEFORE INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION audit()"
-        admin.must(f"""TRUNCATE audit; CREATE TABLE {table} (k int); {trigger if CONTROL else ''};
+        admin.must(f"""TRUNCATE audit; CREATE TABLE {table} (k int); {trigger if CONTROL else ""};
             CREATE FUNCTION add_{table}(n int) RETURNS int LANGUAGE plpgsql AS $$BEGIN INSERT INTO {table} (k) VALUES (n); RETURN n; END$$""")
         sql = f"INSERT INTO {table} (k) VALUES ($1)" if way == "insert" else f"SELECT add_{table}($1)"
         crowd = [node.wire() for _ in range(6)]

@@ -42,7 +42,10 @@ def case(site):
     send(signal.SIGCONT)
     time.sleep(1)
     after = server.value("SELECT count(*) FROM t WHERE v = 1")
-    expect(before == after, f"PAUSE returned with {[notice['M'] for notice in paused.notices]}, and the row committed afterwards; /readyz says: {node.get('/readyz')[1]}")
+    expect(
+        before == after,
+        f"PAUSE returned with {[notice['M'] for notice in paused.notices]}, and the row committed afterwards; /readyz says: {node.get('/readyz')[1]}",
+    )
 
 
 main(case)
