@@ -72,7 +72,10 @@ func TestCopy(t *testing.T) {
 	eachCase(t, "copy", func(t *testing.T, pg *harness.Postgres, c testCase) {
 		s := newCopyStage(t, pg, c.schema)
 		s.compare(c.inserts[:1], false)
-		r, copied := s.bulk(c.inserts, c.change)
+		r, copied := s.bulk(c.inserts, "")
+		if c.change != "" { // the same batch then waits for it. Its check finds it ahead of the COPY
+			r, _ = s.bulk(c.inserts, c.change)
+		}
 		c.checkCodes(t, r)
 		if copied != (c.how == "copies") {
 			t.Errorf("want %q, but COPY was tried: %v (%s)", c.how, copied, r.summary())
