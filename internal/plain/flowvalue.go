@@ -26,7 +26,13 @@ var (
 )
 
 // value reads an expression.
-func (f *flow) value(c cursor) (out origins) {
+func (f *flow) value(c cursor) origins {
+	out, _ := f.sides(c)
+	return out
+}
+
+// sides is value, and also returns where the strands behind the last comparison begin.
+func (f *flow) sides(c cursor) (out origins, right int) {
 	var through taint  // of all on this side of a comparison
 	side, term := 0, 0 // where that side's strands begin, and the last operand's
 	for first := c.tok.Start; !c.done(); {
@@ -81,8 +87,9 @@ func (f *flow) value(c cursor) (out origins) {
 		}
 		term = min(term, len(out))
 	}
-	out[min(side, len(out)):].via(through)
-	return out
+	right = min(side, len(out))
+	out[right:].via(through)
+	return out, right
 }
 
 // keepsTime reports whether c begins with a type that keeps the microseconds of a time.
@@ -117,6 +124,8 @@ func (f *flow) constant(c *cursor) origins {
 		return from(theClock, "")
 	case m == notGiven, m == noSpan, isLiteral(c.tok) && !strings.ContainsAny(string(c.text()), "123456789"):
 		return nil
+	case m == negativeSpan:
+		return from(aSpan, "").via(backwards)
 	}
 	return from(aSpan, "")
 }
@@ -144,9 +153,10 @@ func (f *flow) name(c *cursor) origins {
 	start := *c
 	parts := c.takeName()
 	name := lastOf(parts)
-	if f.named[name] = true; c.take(".", "*") {
+	if c.take(".", "*") {
 		parts, name = append(parts, star), star
 	}
+	f.named[name] = true
 	switch isRow := parts[0] == "excluded" || parts[0] == "new"; {
 	case c.is("("):
 		return f.call(c, name)
@@ -154,7 +164,7 @@ func (f *flow) name(c *cursor) origins {
 		return from(theClock, "")
 	case isRow:
 		return from(newColumn, append(parts, star)[1])
-	case len(parts) == 1 && (sqltext.IsReserved(name) || name == "interval" || name == "epoch" || c.is("=>", ":=") || c.tok.Kind == sqltext.String):
+	case len(parts) == 1 && (sqltext.IsReserved(start.word()) || start.is("interval") || c.is("=>", ":=") || c.tok.Kind == sqltext.String):
 		return nil
 	case len(parts) == 2 && parts[0] == f.body.name && f.body.arguments[name], len(parts) == 1 && f.body.arguments[name] && f.body.shadows:
 		return origins{{spring: argumentOf(f.body.name, name)}}
@@ -175,6 +185,9 @@ func (f *flow) call(c *cursor, name string) origins {
 		return f.callOwn(c, name)
 	}
 	inside, _ := c.takeBrackets("(", ")")
+	if name == "extract" && inside.next().is("from") {
+		inside.advance()
+	}
 	args := f.read(inside, false)
 	switch {
 	case clocks[name] && !f.own[name], clockWords[name] && inside.is("6"):

@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -19,6 +20,7 @@ type lateJudge struct {
 	tables    []*object   // each once, though it may be reached by its name and by its OID
 	rows      []*row
 	stamps    map[string]taint // the columns to which the write that is being judged may give the time
+	inBodies  wordSet          // what functions name
 	looks     bool             // a parsed definition may look for a duplicate
 	does      bool             // a text is a DO
 	tested    []int            // the numbers of the columns that parsed conditions compare
@@ -27,7 +29,7 @@ type lateJudge struct {
 }
 
 func newLateJudge(v *Verdict, closed bool) *lateJudge {
-	j := &lateJudge{verdict: v, closed: closed, flow: flow{defined: map[spring]origins{}, named: wordSet{}, called: wordSet{}, into: wordSet{}, listed: setOf(star), deleted: wordSet{}, own: wordSet{}}}
+	j := &lateJudge{verdict: v, closed: closed, flow: flow{defined: map[spring]origins{}, named: wordSet{}, called: wordSet{}, into: wordSet{}, rounded: wordSet{}, listed: setOf(star), deleted: wordSet{}, own: wordSet{}}}
 	for _, o := range v.objects {
 		if len(o.relations) > 0 && !slices.ContainsFunc(j.tables, func(other *object) bool { return slices.Equal(other.relations, o.relations) }) {
 			j.tables = append(j.tables, o)
@@ -49,7 +51,7 @@ func (j *lateJudge) risk(d sqltext.Dialect, texts []Text) *Risk {
 		}
 	}
 	mayMeetUnknownKey := func(w *storing) bool {
-		return (w.skips && w.inserted != nil || v.Unread && len(w.updated) > 0) && !w.accumulates()
+		return (w.skips && w.inserted != nil || v.Unread && len(w.updated) > 0) && !j.accumulates(&row{storing: w, layout: new(layout)})
 	}
 	switch blind := j.closed || v.Unread; {
 	case !runs:
@@ -57,11 +59,13 @@ func (j *lateJudge) risk(d sqltext.Dialect, texts []Text) *Risk {
 	case blind && (j.calls || slices.ContainsFunc(j.writes, mayMeetUnknownKey)):
 		return new(Risk)
 	}
-	unseen := false
+	unseen, inTexts := false, j.named
+	j.named = wordSet{}
 	for _, f := range j.functions {
 		unseen = !j.readFunction(f) && v.Kinds.Has(Unseen) && f.Volatility == catalog.Volatile && !IsKnownExtension(f.Extension) || unseen
 	}
-	j.body = body{}
+	j.body, j.inBodies = body{}, maps.Clone(j.named)
+	maps.Copy(j.named, inTexts)
 	for _, o := range j.tables {
 		j.readTable(o)
 	}
@@ -120,6 +124,9 @@ func (j *lateJudge) readOwn(c cursor, text Text) (runs bool) {
 		out := j.read(c, true)
 		if rest := out.without(func(s strand) bool { return s.kind == aResult }); len(j.writes) == before && len(out)-len(rest) == 1 { // only the client gets that
 			out = rest
+		}
+		for _, w := range j.writes[before:] {
+			w.clients = true
 		}
 		j.loose = append(j.loose, out...)
 	default:
@@ -208,7 +215,8 @@ func (j *lateJudge) readTable(o *object) {
 		j.readTree(p.tree, p.kind != catalog.View)
 		switch p.kind {
 		case catalog.Rule:
-			j.looks, j.returns = true, true
+			onlyNotifies := strings.Count(p.tree, "{QUERY ") == strings.Count(p.tree, "{NOTIFY")
+			j.looks, j.returns = j.looks || !onlyNotifies, true
 		case catalog.View:
 			j.looks, j.views = j.looks || isNamed, j.views+1
 		default:

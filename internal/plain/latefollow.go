@@ -97,7 +97,7 @@ func (j *lateJudge) follow(r *row, o origins, through taint, seen followed) (all
 		case theClock:
 			t = clocked
 		case aSpan:
-			t = spanned
+			t = max(spanned, s.through&backwards)
 		case newColumn:
 			t = j.written(r, s.name, seen)
 		case aResult:
@@ -135,6 +135,9 @@ func (j *lateJudge) followName(r *row, s strand, seen followed) taint {
 		if j.returns {
 			others |= j.written(r, s.name, seen)
 		}
+	}
+	if j.rounded[s.name] && (t&clocked != 0 || j.into[s.name] && others&clocked != 0) {
+		t |= cut
 	}
 	switch others &^= chooses; {
 	case j.stamps[s.name] != 0:

@@ -51,10 +51,13 @@ func (j *lateJudge) judge() (found *Risk) {
 		}
 	}
 	for _, r := range j.rows {
-		if r.inserted == nil || r.accumulates() || !r.skips && !j.catches && !j.looks && !j.named[r.table] {
+		if r.inserted == nil || j.accumulates(r) {
 			continue
 		}
 		for _, key := range r.keys {
+			if !r.skipsUnder(key) && !j.mayNotice(r) {
+				continue
+			}
 			if grain, rest := j.grainOf(r, key); grain > 0 {
 				note(r, Risk{Grain: grain, Slack: keySlack}, rest)
 			}
@@ -63,12 +66,36 @@ func (j *lateJudge) judge() (found *Risk) {
 	switch {
 	case found != nil:
 		return found
-	case (len(j.deleted) > 0 || slices.ContainsFunc(j.writes, func(w *storing) bool { return !w.accumulates() })) && slices.ContainsFunc(j.conditions, j.findsByRoundedTime):
+	case (len(j.deleted) > 0 || slices.ContainsFunc(j.rows, func(r *row) bool { return !j.accumulates(r) })) && slices.ContainsFunc(j.conditions, j.findsByRoundedTime):
 		return &Risk{Grain: time.Second}
 	case j.steps > maxSteps:
 		return new(Risk)
 	}
 	return nil
+}
+
+// accumulates reports whether nothing is lost if a write meets another row: it adds to that, and replaces only stamps.
+func (j *lateJudge) accumulates(r *row) bool {
+	isOther := func(o origins) bool { return len(o) != 1 || o[0].kind != theClock }
+	return r.adds && !r.tested && !slices.ContainsFunc(r.replaced, func(o origins) bool {
+		if o.isOnly(newColumn) {
+			return slices.ContainsFunc(j.valuesOf(r, o[0].name), isOther)
+		}
+		return isOther(o)
+	})
+}
+
+// skipsUnder reports whether the write itself may pass over a duplicate under a key.
+func (r *row) skipsUnder(key uniqueKey) bool {
+	return r.skips && (r.arbiter == nil || r.renamed != nil || !slices.ContainsFunc(key.columns, func(name string) bool { return !slices.Contains(r.arbiter, name) }))
+}
+
+// mayNotice reports whether anything else may look for an insert's duplicate, or catch its error.
+func (j *lateJudge) mayNotice(r *row) bool {
+	if _, deletes := j.deleted[r.table]; r.clients && r.whole && !deletes {
+		return r.fires && (j.looks || j.inBodies[r.table] || j.readsAny)
+	}
+	return j.catches && !r.clients || j.looks || j.named[r.table] || j.readsAny
 }
 
 // pairWrites pairs each write with its tables. If its target is a view or is not known, that may be any table that is reached.
@@ -179,8 +206,19 @@ func (j *lateJudge) isGuard(r *row, c condition) bool {
 	if c.bare || len(stamped) == 1 && stamped[0].spring == (spring{aName, c.greater}) && j.defined[stamped[0].spring] == nil {
 		return false
 	}
+	isStamped := func(s strand) bool { return j.stamps[s.name] != 0 }
+	own, other := c.origins[:c.right], c.origins[c.right:]
+	if !slices.ContainsFunc(own, isStamped) {
+		own, other = other, own
+	}
+	// A clock on the column's own side may only stand in for a NULL, so its span proves no lease.
+	return j.lacksSpan(r, c.origins) || j.lacksSpan(r, slices.Concat(own.without(func(s strand) bool { return s.kind == theClock }), other))
+}
+
+// lacksSpan reports whether the parts of a condition have a stamped column and the clock, and are no lease.
+func (j *lateJudge) lacksSpan(r *row, parts origins) bool {
 	var all, stamp taint
-	for _, s := range c.origins {
+	for _, s := range parts {
 		if t := j.stamps[s.name]; t != 0 && (s.kind == aName || s.kind == anAlias) && stamp == 0 && j.defined[spring{aName, s.name}] == nil { // the column itself
 			if all, stamp = all|stored, t; s.through&increased != 0 {
 				all |= reduced

@@ -12,9 +12,10 @@ const (
 	notGiven  meaning = iota // the value is not known
 	nullValue                // or a field that a JSON value lacks
 	nowWord
-	longUnit // a unit, a stride or a format that tells no seconds
-	noSpan   // zero, or less than a second
-	sixtyUp  // a whole number
+	longUnit     // a unit, a stride or a format that tells no seconds
+	noSpan       // zero, or less than a second
+	negativeSpan // a second or more
+	sixtyUp      // a whole number
 	anyOther
 )
 
@@ -25,6 +26,7 @@ var (
 	wordNow  = regexp.MustCompile(`(?i)^([\s"'{}()\[\],\\]*now)+[\s"'{}()\[\],\\]*$|[{,]"?now"?[,}]`)
 	longStep = regexp.MustCompile(`(?i)^((\d+ ?)?(min|minute|hour|day|week|month|quarter|year|do[wy]|isoyear)s?|([ -/:]*(I?Y+|M[MI]|DD|HH24|[IW]W|Q)[ -/:]*)+)$`)
 	sixty    = regexp.MustCompile(`^([6-9]\d|[1-9]\d{2,})$`)
+	negative = regexp.MustCompile(`(?i)^ *-[\d:.]+ *[a-z]* *$`)
 	tinySpan = regexp.MustCompile(`(?i)^ *-?(0+ *[a-z]*|0*\.\d+ *(s[a-z]*)?|\d{1,3} *(ms|milli)[a-z]*|\d{1,6} *(us|micro)[a-z]*|0+:00(:00[.\d]*)?) *$`)
 )
 
@@ -38,6 +40,8 @@ func meaningOf(value []byte) meaning {
 		return nowWord
 	case tinySpan.Match(value):
 		return noSpan
+	case negative.Match(value):
+		return negativeSpan
 	case longStep.Match(value):
 		return longUnit
 	case sixty.Match(value):

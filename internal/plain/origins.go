@@ -2,7 +2,7 @@ package plain
 
 import "slices"
 
-// taint is a set of things that a value may be made of. All but stored and spanned say what has become of the clock.
+// taint is a set of things that a value may be made of. All but the last three say what has become of the clock.
 type taint uint16
 
 const (
@@ -14,14 +14,15 @@ const (
 	reduced         // something has been taken from it
 	stored          // the old value of a column that the write stamps
 	spanned         // a value that may be a second or more, and is neither of those times
+	backwards       // such a value that is known to be negative
 )
 
 // shift returns on which side of the clock a value lies: -1, 0 or 1.
 func (t taint) shift() int {
-	switch t & (increased | reduced | spanned) {
-	case increased | spanned:
+	switch t & (increased | reduced | spanned | backwards) {
+	case increased | spanned, reduced | backwards:
 		return 1
-	case reduced | spanned:
+	case reduced | spanned, increased | backwards:
 		return -1
 	}
 	return 0
