@@ -27,7 +27,7 @@ func TestSessionIsFollowedPastItsBounds(t *testing.T) {
 				direct, served := pg.NewTwins(t, boundsSchema)
 				served = served.Via(harness.StartProxy(t, served.URL(), "--max-client-statements", fmt.Sprint(fewStatements)).Addr)
 				random := rand.New(rand.NewPCG(1, 0))
-				for range 12 {
+				for range 24 {
 					twin, client := direct.Dial(t), served.Dial(t)
 					for _, step := range draw(random) {
 						harness.Compare(t, twin, client, step)
@@ -58,7 +58,12 @@ func pastTheStatements(random *rand.Rand) []harness.Step {
 	if random.IntN(2) == 0 {
 		last = slices.Concat([]string{"BEGIN"}, last, []string{"COMMIT"})
 	}
-	return asQueries(slices.Concat(texts, last, []string{"SHOW search_path", "SELECT current_setting('search_path')"}, lastDraw(last))...)
+	texts = slices.Concat(texts, last, []string{"SHOW search_path", "SELECT current_setting('search_path')"}, lastDraw(last))
+	steps := asQueries(texts...)
+	if random.IntN(2) == 0 {
+		steps[slices.Index(texts, "EXECUTE last")] = harness.Step{harness.Bind("last"), harness.Execute(0), harness.Sync()}
+	}
+	return steps
 }
 
 // lastDraw asks for that of some statements, if they have one. Otherwise code that is not proved may end lastval.
