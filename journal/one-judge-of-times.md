@@ -54,8 +54,23 @@ In the trial that raised the refusals of such inserts, with 150 clients on 16 ba
 At first it also refused a lone client's first write on a new node. So a hold of under 100 ms counts only if somebody has queued meanwhile.
 We tried that for any hold below `max-hold`. On an overloaded machine a crowd then waited long for logins, and 3 of 8 runs behind a lock lost 1 to 7 readings.
 
+## What a second tester found
+
+Four cases, of which the judge had caused three: [pieced SQL and rounded variables](bugs/loss-held-call-with-pieced-sql-or-a-rounded-variable-is-no-longer-refused.md),
+[plain inserts](bugs/error-plain-insert-that-names-its-table-twice-is-refused-as-late.md) and [queues](bugs/error-queue-whose-lease-is-in-epoch-seconds-is-refused-as-late.md).
+These have lines in late.sql, and no case:
+
+| Statement | Was | Caused by the judge |
+|---|---|---|
+| A guard with `BETWEEN now() - '1 day' AND now()`, or a span of `5 * interval '1 ms'` | Taken for a lease | No |
+| `timestamptz(0) 'now'` in a key | Taken for exact | Yes |
+| An update whose trigger only keeps its stamp rising | Refused | Yes |
+| River's cancel, retry and completion | Refused, since the function of a partial index could get any value | Yes |
+
 ## What is left
 
+- A key of `timestamp(3) DEFAULT now()` counts as one in seconds, because of the default's cast. That errs toward refusing.
+- A span that is a product with zero, such as `0 * interval '1 s'`, counts as a lease. So does a range with one bound in the past, tested by `@>`.
 - The judge reads tokens and bare names. A clock that only chooses a branch of PL/pgSQL's `IF` reaches no key, and a lease whose span is shorter than the hold passes.
 - A guard inside a C function is unseen. Such code is refused only if the database has a key with a time. To refuse it always would fail each volatile function of an unknown extension at every pause.
 - No proxy sees a guard that the client tests between two statements.

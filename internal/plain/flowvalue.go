@@ -72,6 +72,9 @@ func (f *flow) sides(c cursor) (out origins, right int) {
 			through |= increased
 		case c.take("-"):
 			out[min(side, next):].via(reduced)
+		case f.takeFewMillis(&c):
+		case f.takeRoundedNow(&c):
+			term, out = next, append(out, from(theClock, "").via(cut)...)
 		case c.atName():
 			term, out = next, append(out, f.name(&c)...)
 		case isLiteral(c.tok), c.tok.Kind == sqltext.Param:
@@ -90,6 +93,59 @@ func (f *flow) sides(c cursor) (out origins, right int) {
 	right = min(side, len(out))
 	out[right:].via(through)
 	return out, right
+}
+
+// takeFewMillis passes a product that is known to be below a second, such as 5 * interval '1 ms'.
+func (f *flow) takeFewMillis(c *cursor) bool {
+	rest := *c
+	takeUnit := func() bool {
+		rest.take("interval")
+		if rest.tok.Kind != sqltext.String || !tinyUnit.Match(rest.text()) {
+			return false
+		}
+		rest.advance()
+		rest.take("::", "interval")
+		return true
+	}
+	takeFactor := func() bool {
+		if rest.tok.Kind != sqltext.Number && rest.tok.Kind != sqltext.Param {
+			return false
+		} else if m := f.meaningAt(&rest); m == notGiven || m == thousandUp {
+			return false
+		}
+		for rest.advance(); rest.take("::"); {
+			rest.takeName()
+		}
+		return true
+	}
+	found := takeFactor() && rest.take("*") && takeUnit()
+	if !found {
+		rest = *c
+		found = takeUnit() && rest.take("*") && takeFactor()
+	}
+	if found = found && !rest.is("*"); found {
+		*c = rest
+	}
+	return found
+}
+
+// takeRoundedNow passes a constant like timestamptz(0) 'now'.
+func (f *flow) takeRoundedNow(c *cursor) bool {
+	rest := *c
+	if !c.atName() || sqltext.IsReserved(c.word()) || c.is("date") || keepsTime(rest) {
+		return false
+	}
+	if rest.takeName(); rest.is("(") && rest.next().tok.Kind == sqltext.Number {
+		rest.takeList()
+	}
+	if rest.takeAny("with", "without") {
+		rest.take("time", "zone")
+	}
+	if rest.tok.Kind != sqltext.String || f.meaningAt(&rest) != nowWord {
+		return false
+	}
+	*c = *rest.next()
+	return true
 }
 
 // keepsTime reports whether c begins with a type that keeps the microseconds of a time.
@@ -240,7 +296,7 @@ func (f *flow) hasLongUnit(c cursor) bool {
 func (f *flow) countsMinutes(c cursor) bool {
 	inside, _ := c.takeBrackets("(", ")")
 	seconds := inside.takeOperand("/", "+", "-")
-	return inside.take("/") && isAlone(inside) && f.meaningAt(&inside) == sixtyUp && hasEpoch(seconds) && !seconds.hasAny("*", "/")
+	return inside.take("/") && isAlone(inside) && slices.Contains([]meaning{sixtyUp, thousandUp}, f.meaningAt(&inside)) && hasEpoch(seconds) && !seconds.hasAny("*", "/")
 }
 
 func hasEpoch(c cursor) bool {

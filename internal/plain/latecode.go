@@ -145,6 +145,7 @@ var (
 // readFunction reports false if it cannot.
 func (j *lateJudge) readFunction(f *function) (read bool) {
 	j.enter(f)
+	j.called[f.Name] = j.called[f.Name] || j.onlyComputes(f.Name)
 	result := origins{{spring: argumentOf(f.Name, star), through: cut}}
 	switch read = true; {
 	case f.Tree != "":
@@ -171,6 +172,11 @@ func (j *lateJudge) readFunction(f *function) (read bool) {
 	j.define(spring{aResult, f.Name}, result)
 	j.define(spring{aResult, strconv.Itoa(int(f.OID))}, result)
 	return read
+}
+
+// onlyComputes reports whether each function of a name is immutable. An operator or a definition that calls one passes on the arguments itself.
+func (j *lateJudge) onlyComputes(name string) bool {
+	return !slices.ContainsFunc(j.functions, func(f *function) bool { return f.Name == name && f.Volatility != catalog.Immutable })
 }
 
 // enter notes where a function's arguments come from. Unless its calls are seen, as an operator's are not, they may be anything.

@@ -199,11 +199,13 @@ func (j *lateJudge) isGuarded(r *row) bool {
 	return tested || len(stamps) > 0 && slices.ContainsFunc(j.conditions, func(c condition) bool { return j.isGuard(r, c) })
 }
 
-// isGuard reports whether a condition compares a stamped column with the clock. Three kinds are harmless: one that equates two
-// names; one that a late time can only make false; and a lease, which asks for a time that is a span below the one that it stores.
+// isGuard reports whether a condition compares a stamped column with the clock. These are harmless: one that equates two names;
+// one that only chooses the stamp; one that a late time can only make false; and a lease, which asks for a time that is a span below the one that it stores.
 func (j *lateJudge) isGuard(r *row, c condition) bool {
 	stamped := c.without(func(s strand) bool { return j.stamps[s.name] == 0 })
-	if c.bare || len(stamped) == 1 && stamped[0].spring == (spring{aName, c.greater}) && j.defined[stamped[0].spring] == nil {
+	if c.bare || c.decides != "" && !slices.ContainsFunc(stamped, func(s strand) bool { return s.name != c.decides }) && j.stamps[c.decides] != 0 {
+		return false
+	} else if len(stamped) == 1 && stamped[0].spring == (spring{aName, c.greater}) && j.defined[stamped[0].spring] == nil {
 		return false
 	}
 	isStamped := func(s strand) bool { return j.stamps[s.name] != 0 }
@@ -211,8 +213,10 @@ func (j *lateJudge) isGuard(r *row, c condition) bool {
 	if !slices.ContainsFunc(own, isStamped) {
 		own, other = other, own
 	}
-	// A clock on the column's own side may only stand in for a NULL, so its span proves no lease.
-	return j.lacksSpan(r, c.origins) || j.lacksSpan(r, slices.Concat(own.without(func(s strand) bool { return s.kind == theClock }), other))
+	// Each clock on the other side needs a span of its own, since that of a NULL's stand-in or of a lower bound makes no lease.
+	isClock := func(s strand) bool { return s.kind == theClock && s.through&chooses == 0 }
+	return j.lacksSpan(r, c.origins) || j.lacksSpan(r, slices.Concat(own.without(isClock), other)) ||
+		slices.ContainsFunc(other, func(s strand) bool { return isClock(s) && j.lacksSpan(r, append(c.without(isClock), s)) })
 }
 
 // lacksSpan reports whether the parts of a condition have a stamped column and the clock, and are no lease.

@@ -16,6 +16,7 @@ const (
 	noSpan       // zero, or less than a second
 	negativeSpan // a second or more
 	sixtyUp      // a whole number
+	thousandUp
 	anyOther
 )
 
@@ -27,6 +28,8 @@ var (
 	longStep = regexp.MustCompile(`(?i)^((\d+ ?)?(min|minute|hour|day|week|month|quarter|year|do[wy]|isoyear)s?|([ -/:]*(I?Y+|M[MI]|DD|HH24|[IW]W|Q)[ -/:]*)+)$`)
 	sixty    = regexp.MustCompile(`^([6-9]\d|[1-9]\d{2,})$`)
 	negative = regexp.MustCompile(`(?i)^ *-[\d:.]+ *[a-z]* *$`)
+	thousand = regexp.MustCompile(`^[1-9]\d{3,}(\.\d*)?$`)
+	tinyUnit = regexp.MustCompile(`(?i)^'1 ?(ms|milli|us|micro)[a-z]*'$`)
 	tinySpan = regexp.MustCompile(`(?i)^ *-?(0+ *[a-z]*|0*\.\d+ *(s[a-z]*)?|\d{1,3} *(ms|milli)[a-z]*|\d{1,6} *(us|micro)[a-z]*|0+:00(:00[.\d]*)?) *$`)
 )
 
@@ -44,6 +47,8 @@ func meaningOf(value []byte) meaning {
 		return negativeSpan
 	case longStep.Match(value):
 		return longUnit
+	case thousand.Match(value):
+		return thousandUp
 	case sixty.Match(value):
 		return sixtyUp
 	}
