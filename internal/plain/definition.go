@@ -102,6 +102,7 @@ func (s *scanner) makes(c cursor) {
 
 func (s *scanner) alter(c cursor) {
 	later := anyUse
+	s.Unlogged = s.Unlogged || c.has("set", "unlogged")
 	if c.has("enable") {
 		later |= enable
 	}

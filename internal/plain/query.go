@@ -227,7 +227,7 @@ func (r *reader) into() use {
 	case command && r.previous == "merge":
 		return insert | fill | update | remove
 	}
-	r.Kinds |= Temporary | Writes
+	r.Kinds, r.Unlogged = r.Kinds|Temporary|Writes, r.Unlogged || r.c.is("unlogged")
 	if r.c.is("temp", "temporary", "local", "global", "pg_temp") {
 		r.Kinds |= Keeps
 		name := r.c

@@ -87,7 +87,7 @@ type Table struct {
 	Deferred       bool           // a constraint is checked at the commit
 	UnlistedKeys   bool           // a foreign key has a PERIOD or is a partition's own, and so is not among ForeignKeys
 	Unlogged       bool           // it or one of its partitions is
-	MeetsUnlogged  bool           // so is a table that a write here may use
+	MeetsUnlogged  bool           // so is a table or sequence that a write here may use
 	Decodable      bool           // logical decoding may read its rows
 	Readable       bool           // the role sees all of its rows
 	RunsQueries    bool           // the role may call query_to_xml, which hardened databases withhold

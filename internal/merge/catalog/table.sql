@@ -201,7 +201,7 @@ SELECT pg_catalog.json_build_object(
     WHERE r <> 0 ORDER BY r),
   'columnGrants', EXISTS (SELECT FROM columns WHERE attacl IS NOT NULL),
   'deferred', EXISTS (SELECT FROM constraints WHERE condeferred),
-  'meetsUnlogged', EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = ANY ((SELECT oids FROM members)::oid[]) AND relpersistence = 'u'),
+  'meetsUnlogged', EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = ANY ((SELECT oids FROM members) || ARRAY(SELECT pg_catalog.unnest(draws) FROM columns)) AND relpersistence = 'u'),
   'unlogged', EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = ANY ((SELECT oids FROM members)::oid[]) AND relpersistence <> 'p'),
   'decodable', {{decodable}},
   'partition', t.relispartition,
