@@ -9,10 +9,12 @@ and beside any open writer the last commits stayed unknown for good. It asked to
 |---|---|---|
 | A flush's reply | Its ID, and the log's end ahead of its commit. The last 32, since flushes commit in any order | Exact. A log that ends before that place lacks it, and a longer one has heard of the ID, so its status is this transaction's |
 | A lease's reply | The log's end behind it, until the next check | It has no ID, which would cost a statement in each transaction. The place includes others' commits that still wait, so it counts only with no synchronous standby |
-| A health check | The latest transaction that has committed since the check before, and the log's ends around it | It covers other nodes and direct clients. It is one more query, and only if a transaction has ended |
+| A health check | The transactions that have committed since the check before, and the log's ends around them. Past 256, and with no synchronous standby, the whole log | It covers other nodes and direct clients. It is one more query, and only if a transaction has ended |
 
-A visible commit need not have waited: autovacuum commits locally. Counting it would refuse the synchronous standby after any silent partition of a minute.
-So beside such a standby a check's commit counts once a listed standby has been seen with it, or if the node has confirmed a write in the same half second.
+A visible commit need not have waited: autovacuum commits locally. At first a check's commit therefore counted only once a listed standby had it. That forgot all commits that an unlisted receiver had acknowledged.
+Now each counts, unless every WAL sender has a slot that shows it to lack the commit, or there is no sender. Counting senders against listed standbys was rejected on paper: a cascade makes the numbers match by chance.
+A sender that has just gone may have acknowledged it. The node's own order to pause is left out by its ID, since it waits for no standby and is written again.
+So without slots, autovacuum's commit behind a stalled link makes the node refuse a synchronous standby, as in 0.4.0.
 Counting only the node's own commits was rejected on paper: an idle node would take the server that a busy one refuses, and then be its witness.
 
 ## Whether a standby is ahead
@@ -29,7 +31,9 @@ Lengths alone do not do. Both standbys often end in the middle of a record, past
 **Cost.** An asynchronous failover that loses a confirmed row now always needs `USE` or `upstream-fenced`. Before, the last half second or more went unnoticed.
 A synchronous standby is refused beside an asynchronous one that has got further, though those commits may have been confirmed to nobody, or be rollbacks. No server shows that.
 
-**What is left.** With a synchronous standby that is silent, and an asynchronous one promoted, the node does not know of commits that others made in the last 2 s, or leases in the last half second. Those leases' clients are ended.
+**What is left.** Where commits wait for one standby and another is promoted, the node does not know of the last half second's commits, but for its flushes. Those leases' clients are ended.
+There it also knows only the latest 256 commits of a check, and those of transactions that were open at the check before.
+A node that starts beside a read-only old primary cannot tell autovacuum's commits there from lost rows, and takes the successor, as in 0.4.0.
 
 ## A case that stays
 

@@ -65,7 +65,7 @@ func (s *session) secure(checked bool) error {
 			return l.Lose(err)
 		}
 	}
-	if b := l.Work.Bookmark; b.Generation != 0 && l.Work.Commits.StoredRows() && !l.Work.Reach.Unlogged && s.holds&carry.Temporary == 0 {
+	if b := l.Work.Bookmark; b.Generation != 0 && l.Work.Commits.MayHaveStored(l.Work.Reach.Kinds.Has(reach.Stores|plain.Unseen)) {
 		s.m.pool.NoteWrite(b)
 	}
 	l.Work.Commits.NoteSecured()

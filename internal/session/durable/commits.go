@@ -153,8 +153,10 @@ func (c *Commits) NoteSecured() { c.committed, c.Interrupted = 0, false }
 // Any reports whether something has been committed that is yet to be secured.
 func (c *Commits) Any() bool { return c.committed != 0 }
 
-// StoredRows reports whether a tag shows that such a commit has.
-func (c *Commits) StoredRows() bool { return c.committed&stored != 0 }
+// MayHaveStored reports whether such a commit may have rows, given whether its statements could store any.
+func (c *Commits) MayHaveStored(could bool) bool {
+	return c.committed&stored != 0 || could && c.committed&ran != 0
+}
 
 // MayHaveAny is Any, but also counts what a statement may have committed by itself.
 func (c *Commits) MayHaveAny() bool { return c.committed|c.split != 0 }

@@ -36,7 +36,7 @@ func (f *Follower) Give(ctx context.Context, pauses bool) error {
 	f.mu.Lock()
 	o := order{pauses, max(time.Now().UnixMicro(), f.latest.at+1)}
 	f.mu.Unlock()
-	if _, err := c.Script(ctx, fmt.Sprintf(writeSQL, o)); err != nil {
+	if err := f.write(ctx, c, o); err != nil {
 		return err
 	}
 	f.listen(ctx, c)

@@ -49,7 +49,8 @@ WHERE pg_catalog.oideq(setrole, pg_catalog.to_regrole(pg_catalog.quote_ident(COA
 
 	// A standby that is away must not hold an order up.
 	writeSQL = "BEGIN READ WRITE; " + backend.Alike + `SET LOCAL synchronous_commit = local;
-ALTER ROLE SESSION_USER IN DATABASE template0 SET application_name = '%s'; COMMIT`
+ALTER ROLE SESSION_USER IN DATABASE template0 SET application_name = '%s';
+SELECT xmin FROM pg_db_role_setting WHERE 'application_name=%[1]s' = ANY (setconfig)`
 
 	// obeyedSQL falls back on a key that no other role could have taken ahead.
 	obeyedSQL = "SELECT pg_catalog.pg_try_advisory_lock_shared(1885823842, %[1]d) OR pg_catalog.pg_try_advisory_lock_shared(%[2]d, %[1]d)"
@@ -130,7 +131,7 @@ func (f *Follower) listen(ctx context.Context, c *backend.Conn) {
 		return
 	}
 	if lost, is := f.hear(latestIn(rows), c); is {
-		if _, err := c.Script(ctx, fmt.Sprintf(writeSQL, lost)); err != nil { // as when another node writes it too
+		if f.write(ctx, c, lost) != nil { // as when another node writes it too
 			_, _ = c.Script(ctx, "ROLLBACK")
 		}
 	}
@@ -140,6 +141,18 @@ func (f *Follower) listen(ctx context.Context, c *backend.Conn) {
 	if f.mu.Unlock(); obeyed != (order{}) && !shown {
 		_, _ = c.Query(ctx, fmt.Sprintf(obeyedSQL, obeyed.key(), rand.Int32()))
 	}
+}
+
+// write leaves a failed transaction open.
+func (f *Follower) write(ctx context.Context, c *backend.Conn, o order) error {
+	rows, err := c.Script(ctx, fmt.Sprintf(writeSQL, o))
+	if err != nil {
+		return err
+	} else if len(rows) == 1 {
+		f.hosts.NoteDispensable(c, rows[0][0])
+	}
+	_, err = c.Script(ctx, "COMMIT")
+	return err
 }
 
 // latestIn takes the rows of readSQL.

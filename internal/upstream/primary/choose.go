@@ -103,6 +103,7 @@ func (m Memory) obey(reports []Report, address string) Choice {
 // before they answered. Otherwise the next look at them does.
 func (m Memory) take(chosen Report, reports []Report, evidence Evidence) Choice {
 	m = m.moveTo(chosen.Run)
+	m.Ordered = evidence == Named || chosen.Ordered
 	m.Others = maps.Clone(m.Others)
 	for _, r := range reports {
 		switch last := m.Others[r.Address]; {
@@ -161,6 +162,7 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 	missing, lacks := m.missing(c)
 	seen, lacks := m.sighting(c.Run), lacks && m.isHome(c.Place) && !m.isPrimary(c)
 	watched := seen.isWatched() && (c.Descends || seen.sharesHistory(c.Timeline, m.Run)) && !lacks
+	witnessed := c.Witnessed && (!lacks || c.Ordered) // the other node may not know of those commits
 	var silent []string
 	var ahead, late error
 	for _, r := range reports {
@@ -170,7 +172,7 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 			return "", m.bothWrite(c, r)
 		case r.State != Writable && last.isRival() && !c.succeeds(last.Place):
 			return "", fmt.Errorf("%s takes writes, but so did %s when it last answered; rebuild that as a standby, take it out of upstream, or %w", c.Address, r.Address, ErrNeedsOperator)
-		case c.Witnessed && c.succeeds(last.Place): // a promotion may have left it behind
+		case witnessed && c.succeeds(last.Place): // a promotion may have left it behind
 		case last.AheadOf == c.Started:
 			ahead = lacksRows(c, r)
 		case r.State == Late && (!watched || m.Seen == Commit{} || c.Resumed == Resumption{} || c.lacks(m.Seen)):
@@ -186,7 +188,7 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 	switch {
 	case ahead != nil:
 		return "", ahead
-	case c.Witnessed:
+	case witnessed:
 		return Witnessed, nil
 	case late != nil:
 		return "", late
@@ -211,7 +213,8 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 // or was promoted a moment behind another standby. Any node may have confirmed them. A restore passes through recovery too.
 func (m Memory) isAhead(r, c Report) bool {
 	failover := m.sighting(c.Run).Standby && m.Address != "" && !m.isAtPrimary(c) && r.Timeline != c.Timeline
-	givenUp := m.hasLeftBehind(r) || r.State == ReadOnly && slices.Contains(m.Former, r.Place)
+	// Autovacuum goes on committing on a fenced primary, so that counts only until the node has a successor, and only for its own nodes.
+	givenUp := m.hasLeftBehind(r) || r.State == ReadOnly && (slices.Contains(m.Former, r.Place) || c.succeeds(r.Place) && !m.isAtPrimary(r))
 	switch {
 	case !r.mayBeOf(c.Place):
 		return r.State == Standby && c.System != m.System
@@ -225,7 +228,7 @@ func (m Memory) isAhead(r, c Report) bool {
 		return r.LSN > c.LSN
 	}
 	// The candidate may have given out the same IDs again, and the standby may have followed it before its timeline shows that.
-	return !givenUp && (r.LSN > c.LSN || !r.Streams || !c.Streams) && r.Replay.outlasts(c.Replay)
+	return !givenUp && (r.LSN > c.LSN || !r.Streams || !c.Streams) && r.Replay.outlasts(c.Replay) && (!r.Torn || r.Replay.Applied != c.Replay.Applied)
 }
 
 // outlasts reports whether a standby's log may end a transaction past the end of another's.

@@ -10,7 +10,8 @@ import (
 	"time"
 )
 
-// parseReport reads "host:state", and then any of these after commas: run=, tl=, lsn=, of= (a cluster), witnessed, stuck.
+// parseReport reads "host:state", and then any of these after commas: run=, tl=, lsn=, of= (a cluster), witnessed, ordered, stuck,
+// applied=, torn, and the last transaction's outcome.
 func parseReport(text string, now time.Time) Report {
 	words := strings.Split(text, ",")
 	address, state, _ := strings.Cut(words[0], ":")
@@ -30,8 +31,15 @@ func parseReport(text string, now time.Time) Report {
 			_, _ = fmt.Sscan(value, &r.Timeline)
 		case "lsn":
 			_, _ = fmt.Sscan(value, &r.LSN)
+		case "applied":
+			_, _ = fmt.Sscan(value, &r.Replay.Applied)
+			r.Replay.Received = r.LSN
+		case "torn":
+			r.Torn = true
+		case "committed", "aborted":
+			r.Outcomes = Outcomes{1000, name[:1]}
 		default:
-			r.Witnessed, r.Stuck = name == "witnessed", name == "stuck"
+			r.Witnessed, r.Ordered, r.Stuck = name == "witnessed" || name == "ordered", name == "ordered", name == "stuck"
 		}
 	}
 	r.Resumed = Resumption{LSN: r.LSN, XID: r.LSN}
@@ -52,6 +60,21 @@ var stories = map[string]string{
 	"a peer's word against a later primary": `
 		a:writable,witnessed b:writable,tl=2 => both take writes
 		a:writable,witnessed b:silent => so did b`,
+	"a peer's word against the node's own commits": `
+		a:writable b:standby => a
+		a:silent b:writable,tl=2,lsn=50,witnessed => lacks commits
+		a:silent b:writable,tl=2,lsn=50,ordered => b`,
+	"a start beside a fenced primary on which autovacuum has committed": `
+		a:readonly,committed b:writable,tl=2,aborted => b`,
+	"the same commit on the primary that a node is leaving": `
+		a:writable b:standby => a
+		a:readonly,committed b:writable,tl=2,aborted => lacks rows`,
+	"a standby with the start of a record": `
+		a:writable b:standby c:standby => a
+		a:silent b:writable,tl=2,applied=100 c:standby,lsn=150,applied=100,torn => b`,
+	"one whose replay may be held up": `
+		a:writable b:standby c:standby => a
+		a:silent b:writable,tl=2,applied=100 c:standby,lsn=150,applied=100 => lacks rows`,
 	"a failover": `
 		a:writable b:standby c:silent => no answer from c
 		use=a a:writable b:standby c:silent => a

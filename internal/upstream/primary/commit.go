@@ -3,6 +3,7 @@ package primary
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,11 +25,15 @@ func (p Position) reaches(other Position) bool {
 	return p.Timeline == other.Timeline && p.LSN >= other.LSN
 }
 
-// Commit is one transaction's. Its zero value is none.
+// Commit is one transaction's, or all that a check has found. Its zero value is none.
 type Commit struct {
 	Position        // the log up to here has it; the LSN is 0 if that is not known
 	After    uint64 // a log that ends here does not
 	Horizon  uint64 `json:"XID"` // one past its transaction's ID; 0 if that is not known
+
+	// An earlier ID may commit later, so all count.
+	Beside string `json:",omitempty"` // the other IDs; see joinIDs
+	Whole  bool   `json:",omitempty"` // they were too many, so only the log up to the Position will do
 }
 
 // floor returns how much of the log a server with the commit has, roughly.
@@ -47,13 +52,22 @@ func (r Report) lacks(c Commit) bool {
 		return r.Timeline > c.Timeline && end.LSN < c.LSN
 	case c.LSN != 0 && end.LSN >= c.LSN && (r.Timeline <= c.Timeline+1 || c.Timeline == 0): // or it has left another's history there
 		return false
-	case end.LSN <= c.After:
+	case end.LSN <= c.After, c.Whole && end.LSN < c.LSN:
 		return true
 	}
-	if outcome := r.Outcomes.of(c.Horizon - 1); outcome != untold {
-		return outcome != committed
+	return slices.ContainsFunc(c.ids(), func(xid uint64) bool {
+		if outcome := cmp.Or(r.Recalled[xid], r.Outcomes.of(xid)); outcome != untold {
+			return outcome != committed
+		}
+		return end.LSN < c.LSN && (end.XID <= xid || r.Outcomes.Next != 0)
+	})
+}
+
+func (c Commit) ids() []uint64 {
+	if c.Horizon == 0 {
+		return nil
 	}
-	return end.LSN < c.LSN && end.XID < c.Horizon
+	return append(splitIDs(c.Beside), c.Horizon-1)
 }
 
 // outcome is the first letter of what pg_xact_status says.
@@ -105,55 +119,96 @@ func (o Outcomes) exceed(others Outcomes) bool {
 	return false
 }
 
-// mostEnded bounds the transactions among which a health check seeks the latest commit.
-const mostEnded = 256
+const recallSQL = backend.Alike + `SELECT string_agg(COALESCE(left(pg_xact_status(x::text::xid8), 1), '?'), '' ORDER BY n) FROM unnest('{%s}'::int8[]) WITH ORDINALITY ids (x, n)`
 
-// endedBetween returns the transactions that have ended from one snapshot's text to another's, the latest first. The earlier may be empty.
-func endedBetween(earlier, later string) (ended []uint64) {
-	from, wereOpen := parseSnapshot(earlier)
-	to, open := parseSnapshot(later)
-	add := func(xid uint64) {
-		if _, isOpen := slices.BinarySearch(open, xid); !isOpen {
-			ended = append(ended, xid)
+// recall returns the outcomes of those transactions that are older than the latest.
+func (q *questions) recall(latest Outcomes, xids []uint64) (outcomes map[uint64]outcome) {
+	if xids = slices.DeleteFunc(xids, func(xid uint64) bool { return xid >= latest.first() }); len(xids) == 0 {
+		return nil
+	}
+	if row := q.ask(fmt.Sprintf(recallSQL, joinIDs(xids)), 1); row != nil && len(row[0]) == len(xids) {
+		for i, xid := range xids {
+			put(&outcomes, xid, outcome(row[0][i]))
 		}
 	}
-	for xid := to; xid > max(from, 3) && len(ended) < mostEnded; xid-- {
-		add(xid - 1)
+	return outcomes
+}
+
+const (
+	mostEnded   = 1 << 16 // of the IDs between two snapshots
+	mostCommits = 256     // that a health check seeks among those
+)
+
+// endings are the transactions that have ended from one snapshot to another.
+type endings struct {
+	older []uint64 // were open at the first
+	newer []uint64 // the latest first
+	more  bool     // some are left out
+}
+
+// endedBetween takes their texts. Without an earlier one it returns the latest few.
+func endedBetween(earlier, later string) (e endings) {
+	from, wereOpen := parseSnapshot(earlier)
+	to, open := parseSnapshot(later)
+	isOpen := func(xid uint64) bool { _, found := slices.BinarySearch(open, xid); return found }
+	if earlier == "" {
+		from = to - min(to, mostCommits)
 	}
-	for _, xid := range slices.Backward(wereOpen) {
-		add(xid)
+	for ; to > max(from, 3) && len(e.newer) < mostEnded; to-- {
+		if !isOpen(to - 1) {
+			e.newer = append(e.newer, to-1)
+		}
 	}
-	return ended
+	e.older, e.more = slices.DeleteFunc(wereOpen, isOpen), to > max(from, 3)
+	return e
 }
 
 func parseSnapshot(text string) (xmax uint64, open []uint64) {
-	for i, field := range strings.FieldsFunc(text, func(r rune) bool { return r == ':' || r == ',' }) {
-		if xid, _ := strconv.ParseUint(field, 10, 64); i == 1 {
-			xmax = xid
-		} else if i > 1 {
-			open = append(open, xid)
-		}
+	if ids := splitIDs(text); len(ids) > 1 {
+		return ids[1], ids[2:]
 	}
-	return xmax, open
+	return 0, nil
 }
 
-const firstCommitSQL = `SELECT (SELECT x FROM pg_catalog.unnest($1::pg_catalog.xid8[]) x WHERE pg_catalog.texteq(pg_catalog.pg_xact_status(x), 'committed') LIMIT 1),
+// commit returns those that have committed. sift picks them from some, and tells how far the log goes.
+func (e endings) commit(sift func([]uint64) (_ []uint64, lsn uint64)) (c Commit) {
+	var found []uint64
+	for len(e.older)+len(e.newer) > 0 && len(found) < mostCommits {
+		n := min(len(e.newer), mostCommits)
+		some, lsn := sift(slices.Concat(e.older, e.newer[:n]))
+		found, c.LSN, e.older, e.newer = append(found, some...), lsn, nil, e.newer[n:]
+	}
+	if c.Whole = e.more || len(e.newer) > 0; len(found) > 0 {
+		slices.Sort(found)
+		c.Horizon, c.Beside = found[len(found)-1]+1, joinIDs(found[:len(found)-1])
+	} else if !c.Whole {
+		return Commit{}
+	}
+	return c
+}
+
+const commitsSQL = `SELECT pg_catalog.array_to_string(ARRAY(SELECT x FROM pg_catalog.unnest($1::pg_catalog.xid8[]) x WHERE pg_catalog.texteq(pg_catalog.pg_xact_status(x), 'committed')), ','),
 pg_catalog.pg_current_wal_flush_lsn() OPERATOR(pg_catalog.-) '0/0'`
 
-// firstCommit returns that of some transactions which had ended when the disk had so much of the log. If the server does not tell, each counts as one.
-func firstCommit(ctx context.Context, c *backend.Conn, ended []uint64, flushed uint64) (first Commit, _ error) {
-	if len(ended) == 0 {
-		return first, nil
-	}
-	rows, err := c.QueryIfAllowed(ctx, firstCommitSQL, "{"+joinIDs(ended)+"}")
-	if rows == nil {
-		return Commit{Position: Position{LSN: flushed}, Horizon: ended[0] + 1}, err
-	}
+// readCommit takes transactions which had ended when the disk had so much of the log. If the server does not tell, each counts as one.
+func readCommit(ctx context.Context, c *backend.Conn, ended endings, flushed uint64) (Commit, error) {
 	var q questions
-	if row := rows[0]; row[0] != "" {
-		first.LSN, first.Horizon = q.number(row[1]), q.number(row[0])+1
+	commit := ended.commit(func(xids []uint64) ([]uint64, uint64) {
+		rows, err := c.QueryIfAllowed(ctx, commitsSQL, "{"+joinIDs(xids)+"}")
+		if q.err = cmp.Or(q.err, err); rows == nil {
+			return xids, flushed
+		}
+		return splitIDs(rows[0][0]), q.number(rows[0][1])
+	})
+	return commit, q.err
+}
+
+func splitIDs(text string) (xids []uint64) {
+	for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ':' || r == ',' }) {
+		xid, _ := strconv.ParseUint(field, 10, 64)
+		xids = append(xids, xid)
 	}
-	return first, q.err
+	return xids
 }
 
 func joinIDs(xids []uint64) string {

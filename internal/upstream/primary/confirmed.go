@@ -2,6 +2,7 @@ package primary
 
 import (
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -11,9 +12,10 @@ import (
 // Progress is the commits that a successor must have. The node has its own from their replies, and others' from the health checks.
 type Progress struct {
 	Seen      Commit   // the latest that a check has found
-	Confirmed Commit   // the latest of those that somebody may rely on; see vouchFor
+	Confirmed Commit   // the latest of those that somebody may rely on; see takeReading
 	Replied   []Commit // the latest of which the node's clients were told
 	Alive     time.Time
+	Current   time.Time `json:",omitzero"` // with Config.Standby, when that was last known to have all commits
 }
 
 // missing returns a commit that a server lacks.
@@ -22,21 +24,6 @@ func (p Progress) missing(r Report) (_ Commit, lacks bool) {
 		return p.Replied[i], true
 	}
 	return p.Confirmed, r.lacks(p.Confirmed)
-}
-
-// vouchFor takes a commit that a check has seen, and that has not merely skipped the wait for a synchronous standby, as those of autovacuum do.
-// So no standby is named, or one has the commit, or the node has confirmed a write since the check before.
-func (p *Progress) vouchFor(c Commit) {
-	if c.Horizon != 0 && !p.Confirmed.reaches(c.Position) || c == p.Seen {
-		p.Confirmed = c
-	}
-}
-
-// vouchBy takes a look at another host, and the memory with the progress from before that.
-func (p *Progress) vouchBy(m Memory, other Report) {
-	if other.State == Standby && m.hasAllSeen(other) {
-		p.vouchFor(m.Seen)
-	}
 }
 
 // giveUp forgets the commits that a new primary lacks.
@@ -49,10 +36,14 @@ func (p *Progress) giveUp(next Report) {
 	}
 }
 
+const mostFlushes = 32
+
 // replies has the latest writes that clients were told of. It is safe for concurrent use, and takes no lock.
 type replies struct {
-	flushes [32]atomic.Pointer[backend.Bookmark] // by their IDs, since flushes commit in any order
+	flushes [2 * mostFlushes]atomic.Pointer[backend.Bookmark] // by their IDs, since flushes commit in any order; then the Unlogged
 	lease   atomic.Pointer[leaseReply]
+
+	dispensable atomic.Pointer[backend.Bookmark]
 }
 
 type leaseReply struct {
@@ -60,26 +51,30 @@ type leaseReply struct {
 	at Moment
 }
 
-// NoteWrite takes the bookmark of a commit that has stored rows, before its client is told.
+// NoteWrite takes the bookmark of a commit that may have stored rows, before its client is told.
 func (u *Upstream) NoteWrite(b backend.Bookmark) {
-	if b.Unlogged { // it may have waited for no standby
-		return
-	} else if b.XID == 0 {
+	if b.XID == 0 {
 		u.replies.lease.Store(&leaseReply{b, u.Now()})
 		return
 	}
-	slot := &u.replies.flushes[b.XID%uint64(len(u.replies.flushes))]
+	slot := &u.replies.flushes[b.XID%mostFlushes]
+	if b.Unlogged {
+		slot = &u.replies.flushes[mostFlushes+b.XID%mostFlushes]
+	}
 	if last := slot.Load(); last == nil || last.XID < b.XID || last.Generation < b.Generation {
 		slot.Store(new(b))
 	}
 }
 
-// leaseSince returns the last write of a lease on the primary, if it has come since a check began. It needs u.mu.
-func (u *Upstream) leaseSince(check Moment) *leaseReply {
-	if r := u.replies.lease.Load(); r != nil && r.Generation == u.Generation() && r.at >= check {
-		return r
-	}
-	return nil
+// NoteDispensable takes the xmin of an open transaction that a successor need not have, since the node would write it again.
+func (u *Upstream) NoteDispensable(c *backend.Conn, xmin string) {
+	xid, _ := strconv.ParseUint(xmin, 10, 32)
+	u.replies.dispensable.Store(&backend.Bookmark{Generation: c.Generation, XID: xid})
+}
+
+func (u *Upstream) isDispensable(xid uint64) bool {
+	b := u.replies.dispensable.Load()
+	return b != nil && b.Generation == u.Generation() && uint32(b.XID) == uint32(xid)
 }
 
 // gatherReplies brings the memory up to date. It needs u.mu.
@@ -88,11 +83,11 @@ func (u *Upstream) gatherReplies() {
 	h, timeline := &u.history, u.history.of.Timeline
 	var all []Commit
 	for i := range u.replies.flushes {
-		if b := u.replies.flushes[i].Load(); b != nil && b.Generation == u.Generation() {
+		if b := u.replies.flushes[i].Load(); b != nil && b.Generation == u.Generation() && (!b.Unlogged || !h.awaits) { // an Unlogged one may have waited for no standby
 			all = append(all, Commit{Position: Position{Timeline: timeline}, After: b.LSN, Horizon: b.XID + 1})
 		}
 	}
-	if r := u.leaseSince(h.looked); r != nil && !h.awaits {
+	if r := u.replies.lease.Load(); r != nil && r.Generation == u.Generation() && r.at >= h.looked && !h.awaits {
 		all = append(all, Commit{Position: Position{timeline, r.LSN}})
 	}
 	if all != nil || h.looked != 0 { // or those of the run or process before still count

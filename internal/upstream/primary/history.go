@@ -246,7 +246,6 @@ func (h *history) place(c, last Commit) Commit {
 // followHistory is the health check's part.
 func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 	began, moment := time.Now(), u.history.nextMoment()
-	senders := readSenders(ctx, c)
 	rows, err := c.QueryIfAllowed(ctx, progressSQL)
 	switch {
 	case err != nil:
@@ -268,15 +267,16 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 	row := rows[0]
 	r := reading{
 		milestone: milestone{lsn: q.number(row[4]), horizon: c.Bookmark("", row[5]).Horizon, before: moment, seal: readCommitSeal(ctx, c), snapshot: row[3], quiet: row[2] == "t"},
-		began:     began, senders: senders, awaits: row[1] == "t", flushed: q.number(row[0]), fileSize: q.number(row[6]),
+		began:     began, senders: readSenders(ctx, c), awaits: row[1] == "t", flushed: q.number(row[0]), fileSize: q.number(row[6]),
 	}
 	u.mu.Lock()
 	ended := endedBetween(u.history.snapshot, r.snapshot)
 	u.mu.Unlock()
-	if r.commit, err = firstCommit(ctx, c, ended, r.flushed); err != nil || q.err != nil {
+	ended.older, ended.newer = slices.DeleteFunc(ended.older, u.isDispensable), slices.DeleteFunc(ended.newer, u.isDispensable)
+	if r.commit, err = readCommit(ctx, c, ended, r.flushed); err != nil || q.err != nil {
 		return cmp.Or(err, q.err)
 	}
-	if len(senders.all) > 0 || len(u.Hosts()) > 1 {
+	if len(r.senders.all) > 0 || len(u.Hosts()) > 1 {
 		u.WantBookmarks()
 	}
 	u.mu.Lock()
@@ -294,7 +294,7 @@ type reading struct {
 	senders           senders
 	awaits            bool
 	flushed, fileSize uint64
-	commit            Commit // the latest since the check before
+	commit            Commit // those since the check before
 }
 
 // takeReading needs u.mu.
@@ -304,10 +304,13 @@ func (u *Upstream) takeReading(r reading) {
 		h.attached = r.began
 	}
 	if r.commit != (Commit{}) {
+		r.commit.Whole = r.commit.Whole && !r.awaits // or the log has commits that still wait
 		p.Seen = h.place(r.commit, p.Seen)
 	}
-	if !u.still.Load() && (!r.awaits || u.leaseSince(h.looked) != nil) {
-		p.vouchFor(p.Seen)
+	// A commit counts unless it is known to have skipped the wait for a synchronous standby, as those of autovacuum do.
+	skipped := r.awaits && h.awaits && r.senders.pids == h.senders.pids && r.senders.lack(p.Seen)
+	if !u.still.Load() && !skipped {
+		p.Confirmed = p.Seen
 	}
 	h.pass(r.milestone)
 	p.Alive, h.received, h.senders, h.awaits = r.began, nil, r.senders, r.awaits

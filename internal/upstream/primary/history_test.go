@@ -6,7 +6,9 @@ import (
 )
 
 func TestOnlyLostCommitsAreARewind(t *testing.T) {
-	seen, flushed, leased := Commit{Position{1, 100}, 60, 10}, Commit{Position{Timeline: 1}, 80, 10}, Commit{Position: Position{1, 100}}
+	seen, flushed, leased := Commit{Position: Position{1, 100}, After: 60, Horizon: 10}, Commit{Position: Position{Timeline: 1}, After: 80, Horizon: 10}, Commit{Position: Position{1, 100}}
+	several, many := seen, seen
+	several.Beside, many.Whole = "7", true
 	for name, c := range map[string]struct {
 		commit   Commit
 		timeline uint64
@@ -23,6 +25,10 @@ func TestOnlyLostCommitsAreARewind(t *testing.T) {
 		"later commits wait for a standby":     {seen, 2, Resumption{90, 5, false}, Outcomes{11, "ca"}, false},
 		"a standby that lags busy writers":     {seen, 2, Resumption{90, 10, false}, Outcomes{11, "ac"}, true},
 		"a log that has grown on a third line": {seen, 3, Resumption{900, 5, false}, Outcomes{9, "c"}, true},
+		"an earlier ID that committed later":   {several, 2, Resumption{90, 10, false}, Outcomes{10, "acc"}, true},
+		"one that it has":                      {several, 2, Resumption{90, 10, false}, Outcomes{10, "cac"}, false},
+		"one that it does not recall":          {several, 2, Resumption{90, 10, false}, Outcomes{10, "cc"}, true},
+		"more commits than were listed":        {many, 2, Resumption{90, 10, false}, Outcomes{10, "c"}, true},
 		"a flush":                              {flushed, 2, Resumption{90, 5, false}, Outcomes{10, "c"}, false},
 		"one without its commit":               {flushed, 2, Resumption{90, 5, false}, Outcomes{10, "a"}, true},
 		"one whose ID is another's":            {flushed, 2, Resumption{70, 12, false}, Outcomes{10, "c"}, true},

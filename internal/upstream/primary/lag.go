@@ -43,6 +43,9 @@ func (u *Upstream) checkLag(ctx context.Context, c *backend.Conn) error {
 		u.lookAround(ctx)
 		lag = u.trails.lag(c.Address, time.Now())
 	}
+	u.mu.Lock()
+	u.memory.Current = time.Now().Add(-lag)
+	u.mu.Unlock()
 	if u.lag.Store(&lag); limit > 0 && lag > limit {
 		u.lags.Store(true)
 		return errLags

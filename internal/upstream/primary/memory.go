@@ -12,6 +12,7 @@ import (
 type Memory struct {
 	Run                // the last that was chosen
 	Contested bool     // another host has taken writes since, so that it must be chosen anew
+	Ordered   bool     // the operator has named it, here or on a witness
 	Covers    []string // the hosts that are known not to have replaced it
 	Progress
 
@@ -189,6 +190,6 @@ func (m Memory) moveTo(next Run) Memory {
 		m.Left, m.Progress = append(m.Left, m.System), Progress{Alive: m.Alive}
 	}
 	m.Run = Run{Place{next.Address, cmp.Or(next.System, m.System), cmp.Or(next.Timeline, m.Timeline)}, next.Started}
-	m.Contested, m.Covers = false, nil
+	m.Contested, m.Ordered, m.Covers = false, false, nil
 	return m
 }

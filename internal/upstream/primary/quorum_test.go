@@ -92,7 +92,8 @@ type failover struct {
 	visible  int                 // the length of the log with the last commit that has stopped waiting
 	promised int                 // likewise, of those that the node must know of
 	needed   int                 // the most that the node may ask for
-	leased   bool                // since the last check
+	relied   int                 // the length of the log with the last commit that anyone was told of
+	slots    bool                // the standbys have them
 }
 
 var failoverPrimary = Run{Place{"a", "home", 1}, "a"}
@@ -128,13 +129,16 @@ func (f *failover) acknowledge() {
 		if t.committed == 0 || f.awaits && t.by != byVacuum && t.committed > slices.Max(f.received[:]) {
 			return false
 		}
+		if t.by != byVacuum {
+			f.relied = max(f.relied, t.committed)
+		}
 		switch f.visible = max(f.visible, t.committed); t.by {
 		case byFlush:
 			f.node.NoteWrite(backend.Bookmark{Generation: 1, LSN: t.bookmark, XID: t.xid, Durable: true})
 			f.promised = max(f.promised, t.committed)
 		case byLease:
 			f.node.NoteWrite(backend.Bookmark{Generation: 1, LSN: f.log.end()})
-			if f.leased = true; !f.awaits {
+			if !f.awaits {
 				f.needed = len(f.log)
 			}
 		}
@@ -150,19 +154,17 @@ func (f *failover) check() {
 	next, h := f.log.next(), &f.node.history
 	r := reading{began: f.now, awaits: f.awaits, flushed: f.log.end(), fileSize: 16 << 20}
 	r.milestone = milestone{lsn: f.log.end(), horizon: 1<<32 | next, before: h.nextMoment(), snapshot: fmt.Sprintf("3:%d:%s", next, strings.Join(open, ",")), quiet: open == nil}
-	for _, xid := range endedBetween(h.snapshot, r.snapshot) {
-		if at := slices.IndexFunc(f.log, func(r modelRecord) bool { return r.xid == xid && r.ends == committed }); at >= 0 {
-			if r.commit = (Commit{Position: Position{LSN: r.flushed}, Horizon: xid + 1}); !f.awaits {
-				f.promised = max(f.promised, at+1)
-			}
-			break
-		}
+	r.commit = endedBetween(h.snapshot, r.snapshot).commit(func(xids []uint64) ([]uint64, uint64) {
+		return slices.DeleteFunc(xids, func(xid uint64) bool { return f.log.outcomes(inProgress).of(xid) != committed }), r.flushed
+	})
+	if r.senders.pids = "{1,2}"; f.slots {
+		r.senders.all = []sender{{"b", f.log[:f.received[0]].end()}, {"c", f.log[:f.received[1]].end()}}
 	}
-	if !f.awaits || f.leased {
+	f.promised = max(f.promised, f.relied)
+	f.node.takeReading(r)
+	if !f.awaits || !f.slots || f.log[:slices.Max(f.received[:])].end() > f.node.memory.Seen.After { // or the slots show that no standby has any of the last commits
 		f.needed = max(f.needed, f.visible)
 	}
-	f.leased = false
-	f.node.takeReading(r)
 }
 
 func (f *failover) standby(i int, received, applied modelLog) Report {
@@ -178,9 +180,6 @@ func (f *failover) scout() {
 	m := &f.node.memory
 	reports := []Report{{Run: failoverPrimary, State: Writable, Asked: f.now, LSN: f.log.end()}, f.standbyNow(0), f.standbyNow(1)}
 	*m = m.note(reports, false)
-	for _, r := range reports {
-		m.vouchBy(*m, r)
-	}
 }
 
 func (f *failover) step() {
@@ -206,6 +205,7 @@ func (f *failover) step() {
 func playFailover(seed uint64, blind func(*Memory, *Report)) (result string, fault bool) {
 	f := &failover{Rand: rand.New(rand.NewPCG(seed, 1)), node: new(Upstream), now: time.Unix(1e9, 0)}
 	f.awaits, f.node.memory.Run, f.node.history.of = f.IntN(3) > 0, failoverPrimary, failoverPrimary
+	f.slots = f.IntN(2) == 0
 	f.node.generation.Store(1)
 	f.check()
 	f.scout()

@@ -63,13 +63,16 @@ type Report struct {
 	Settled  uint64    // of a Standby: it had replayed the end of every transaction before this one
 	Replay   Replay
 	Outcomes Outcomes
+	Torn     bool // nothing holds up a Standby's replay, and what it has yet to apply may be the start of one record
 	Streams  bool // a Standby may be receiving a log, or another server sending its own
 
 	// The rest is of a Writable one.
 	Resumed   Resumption
-	Descends  bool // it has been promoted, and is known to continue the primary's history
-	Stuck     bool // it can confirm nothing, for want of a synchronous standby
-	Witnessed bool // another node uses this run, and has evidence that covers the same hosts
+	Recalled  map[uint64]outcome // of the commits that the node has seen, where Outcomes do not reach
+	Descends  bool               // it has been promoted, and is known to continue the primary's history
+	Stuck     bool               // it can confirm nothing, for want of a synchronous standby
+	Witnessed bool               // another node uses this run, and has evidence that covers the same hosts
+	Ordered   bool               // by the operator's word
 }
 
 func (r Report) answers() bool { return r.State >= Standby }

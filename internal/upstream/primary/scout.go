@@ -52,11 +52,7 @@ func (u *Upstream) scout(ctx context.Context, address string, nodes int, paused 
 	if u.Generation() == r.generation {
 		m = u.Memory()
 		m.Progress = before
-		m = m.note(r.reports(), paused)
-		u.note(ctx, m)
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		u.memory.vouchBy(m, other.Report)
+		u.note(ctx, m.note(r.reports(), paused))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -42,4 +43,10 @@ func readSenders(ctx context.Context, c *backend.Conn) (s senders) {
 // feed reports whether a server with a slot's name, and the log up to lsn, is the standby of one of them.
 func (s senders) feed(slot string, lsn uint64) bool {
 	return slices.ContainsFunc(s.all, func(one sender) bool { return one.slot == slot && one.flushed <= lsn })
+}
+
+// lack reports whether all of them are known to lack a commit, listed or not. Only a slot shows that.
+func (s senders) lack(c Commit) bool {
+	return s.pids != "" && len(splitIDs(strings.Trim(s.pids, "{}"))) == len(s.all) &&
+		!slices.ContainsFunc(s.all, func(one sender) bool { return one.flushed == 0 || one.flushed > c.After })
 }

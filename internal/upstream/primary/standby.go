@@ -32,7 +32,10 @@ type offer struct {
 func (r *roll) offers() (offers []offer) {
 	for _, i := range rand.Perm(len(r.answers)) {
 		a, limit := r.answers[i], r.u.Config().MaxLag
-		offers = append(offers, offer{a.Report, a.nodes, limit > 0 && r.u.trails.lag(a.Address, time.Now()) > limit/2, r.u.hasMovedTo(a.System)})
+		if r.generation > 0 || a.Address != r.u.Memory().Address { // an upgrade keeps the one in use
+			limit /= 2
+		}
+		offers = append(offers, offer{a.Report, a.nodes, limit > 0 && r.u.trails.lag(a.Address, time.Now()) > limit, r.u.hasMovedTo(a.System)})
 	}
 	return offers
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -60,6 +61,7 @@ type trails struct {
 	mu        sync.Mutex
 	primaries map[string]*trail // by address
 	standbys  map[string]*follower
+	heirloom  follower // see inherit
 }
 
 func (ts *trails) notePrimary(w written) {
@@ -73,7 +75,8 @@ func (ts *trails) notePrimary(w written) {
 		maps.DeleteFunc(ts.primaries, func(_ string, old *trail) bool { return w.at.Sub(old.at) > backend.MostLag })
 		put(&ts.primaries, w.Address, t)
 	}
-	ended := slices.DeleteFunc(endedBetween(t.snapshot, w.snapshot), func(xid uint64) bool { // a snapshot does not list open subtransactions
+	all := endedBetween(t.snapshot, w.snapshot)
+	ended := slices.DeleteFunc(slices.Concat(all.older, all.newer), func(xid uint64) bool { // a snapshot does not list open subtransactions
 		return w.outcomes.of(xid) == aborted || w.outcomes.of(xid) == inProgress
 	})
 	if t.steps == nil || len(ended) > 0 || w.snapshot == "" && w.lsn > t.lsn {
@@ -98,12 +101,21 @@ func (ts *trails) noteLoss(address string) {
 	}
 }
 
+// inherit takes an earlier process's word on when a standby last had all commits.
+func (ts *trails) inherit(standby Run, current time.Time) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.heirloom.Run, ts.heirloom.current = standby, current
+}
+
 func (ts *trails) noteStandby(r replayed) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	f := ts.standbys[r.Address]
 	if f == nil || f.Started != r.Started {
-		f = &follower{replayed: r}
+		if f = (&follower{replayed: r}); r.Address == ts.heirloom.Address && strings.HasPrefix(ts.heirloom.Started, r.Started) { // see readCrashes
+			f.current = ts.heirloom.current
+		}
 		put(&ts.standbys, r.Address, f)
 	}
 	switch {
@@ -118,9 +130,9 @@ func (ts *trails) noteStandby(r replayed) {
 	ts.judge(f, r.at)
 }
 
-func put[V any](m *map[string]V, key string, value V) {
+func put[K comparable, V any](m *map[K]V, key K, value V) {
 	if *m == nil {
-		*m = map[string]V{}
+		*m = map[K]V{}
 	}
 	(*m)[key] = value
 }

@@ -215,3 +215,35 @@ func TestStandbyIsCurrentIfAndOnlyIfThereIsEvidence(t *testing.T) {
 		}
 	}
 }
+
+func TestRollbacksHideNoCommitFromTheLag(t *testing.T) {
+	for _, rollbacks := range []uint64{300, 2000, 2 * mostEnded} {
+		var ts trails
+		began, next := time.Unix(1e9, 0), 11+rollbacks
+		primary, standby := Run{Place{"a", "home", 1}, "a"}, Run{Place{"b", "home", 1}, "b"}
+		w := written{Run: primary, lsn: 100, snapshot: "10:10:", outcomes: Outcomes{10, "c"}, at: began}
+		stale := replayed{Run: standby, Replay: Replay{Received: 100, Applied: 100}, outcomes: w.outcomes}
+		for range 30 {
+			ts.notePrimary(w)
+			stale.at = w.at
+			ts.noteStandby(stale)
+			all := "c" + strings.Repeat("a", int(rollbacks))
+			w.lsn, w.snapshot, w.outcomes, w.at = 200, fmt.Sprintf("%d:%[1]d:", next), Outcomes{next, all[max(0, len(all)-1024):]}, w.at.Add(scoutInterval)
+		}
+		if lag := ts.lag("b", stale.at); lag < 25*scoutInterval || lag == unknownLag {
+			t.Errorf("%d rollbacks: the lag is %s", rollbacks, lag)
+		}
+	}
+}
+
+func TestUpgradeKeepsTheLagOfTheSameRunOnly(t *testing.T) {
+	now, standby := time.Unix(1e9, 0), Place{"b", "home", 1}
+	for started, want := range map[string]time.Duration{"b": time.Second, "restarted": time.Hour} {
+		var ts trails
+		ts.inherit(Run{standby, "b 7"}, now.Add(-time.Second))
+		ts.noteStandby(replayed{Run: Run{standby, started}, Replay: Replay{Received: 100, Applied: 100}, lastEnded: now.Add(-time.Hour), at: now})
+		if lag := ts.lag("b", now); lag != want {
+			t.Errorf("%s: the lag is %s", started, lag)
+		}
+	}
+}

@@ -5,6 +5,7 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -89,7 +90,9 @@ func (u *Upstream) Memory() Memory {
 // If such a one's primary was working a moment ago, it is taken to be the run that is found in its place.
 func (u *Upstream) Recall(m Memory, working bool) {
 	u.inherited = working && m.Started == ""
-	u.remember(m)
+	if u.remember(m); working && u.Config().Standby && u.Config().MaxLag > 0 { // a version that tells no time has found it within that just now
+		u.trails.inherit(m.Run, cmp.Or(m.Current, time.Now()))
+	}
 }
 
 // remember needs u.mu.

@@ -32,11 +32,20 @@ FROM pg_control_checkpoint(), pg_control_recovery()`
 FROM pg_last_wal_receive_lsn() received, COALESCE(pg_last_wal_replay_lsn(), '0/0') applied`
 	streamsSQL = backend.Alike + "SELECT CASE WHEN pg_is_in_recovery() THEN (pg_stat_get_wal_receiver()).pid IS NOT NULL ELSE EXISTS (SELECT FROM pg_stat_get_wal_senders()) END"
 
+	// unhinderedSQL says that replay waits for more of the log or, since few roles see that, that no pause, delay or reader can be holding it up.
+	unhinderedSQL = backend.Alike + `SELECT EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))
+OR pg_get_wal_replay_pause_state() = 'not paused' AND current_setting('recovery_min_apply_delay') = '0' AND NOT EXISTS (
+SELECT FROM pg_lock_status() l JOIN pg_stat_get_activity(NULL) a USING (pid)
+WHERE a.usesysid IS NOT NULL AND pid <> pg_backend_pid() AND NOT starts_with(application_name, '` + backend.NodePrefix + `'))`
+
 	settledSQL = backend.Alike + "SELECT CASE WHEN pg_is_in_recovery() THEN pg_snapshot_xmin(pg_current_snapshot()) ELSE '0' END"
 
 	slotSQL  = "SHOW primary_slot_name"
 	stuckSQL = backend.Alike + "SELECT current_setting('synchronous_standby_names'), " + backend.CandidatesSQL
 )
+
+// leastPage is the least wal_block_size. A log that was sent ends within a record only at the end of a page.
+const leastPage = 1 << 10
 
 var errInRecovery = fmt.Errorf("%w: it is a standby", backend.ErrNotPrimary)
 
@@ -155,7 +164,9 @@ func (u *Upstream) read(c *backend.Conn, a *answer, by caller) (err error) {
 	own := by.login.User == u.Own().User && by.login.Database == u.Own().Database
 	if a.State == Writable {
 		a.seals = q.readSeals(milestones, a.Resumed.LSN)
+		a.Recalled = q.recall(a.Outcomes, slices.Concat(m.Seen.ids(), m.Confirmed.ids()))
 		a.Witnessed = own && q.findWitness(u.Hosts())
+		a.Ordered = a.Witnessed && q.findWitness(ordered(u.Hosts()))
 	}
 	// A client's role may just lack the right, so only the proxy's own login may accept a server that does not tell.
 	untold := a.System == "" || !u.Config().Standby && (a.Timeline == 0 || a.State == Writable && (a.Resumed == Resumption{} || !a.seals.read))
@@ -214,7 +225,9 @@ func (q *questions) readLog(a *answer) {
 		}
 		a.Outcomes = parseOutcomes(q.ask(outcomesSQL, 2)) // likewise
 	}
-	a.Replay = q.readReplay()
+	if a.Replay = q.readReplay(); a.State == Standby && a.Replay.Received > a.Replay.Applied && a.Replay.Received%leastPage == 0 {
+		a.Torn = slices.Equal(q.ask(unhinderedSQL, 1), []string{"t"})
+	}
 	if row := q.ask(sql, 2); row != nil {
 		a.Timeline, a.LSN = q.number(row[0]), q.number(row[1])
 	}

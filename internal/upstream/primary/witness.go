@@ -30,6 +30,9 @@ func witnessKey(hosts []string) string {
 	return fmt.Sprintf("%d, %d", binary.BigEndian.Uint32(sum[:])>>1, binary.BigEndian.Uint32(sum[4:])>>1)
 }
 
+// ordered makes the list of a second lock, which says that the operator has named the run.
+func ordered(hosts []string) []string { return append(slices.Clip(hosts), "USE") }
+
 func (q *questions) findWitness(hosts []string) bool {
 	return len(hosts) > 1 && slices.Equal(q.ask(fmt.Sprintf(witnessSQL, witnessKey(hosts)), 1), []string{"t"})
 }
@@ -40,13 +43,21 @@ func (m Memory) mayTestify(hosts []string) bool {
 
 // testify is a health check's part. A lock for an earlier list stays, since what it says is still true.
 func (u *Upstream) testify(ctx context.Context, c *backend.Conn) {
-	hosts := u.Hosts()
-	if !u.Memory().mayTestify(hosts) {
+	hosts, m := u.Hosts(), u.Memory()
+	if !m.mayTestify(hosts) {
 		return
 	}
-	if key := witnessKey(hosts); key != c.Witness {
-		if rows, _ := c.QueryIfAllowed(ctx, fmt.Sprintf(testifySQL, key)); len(rows) == 1 && rows[0][0] == "t" { // a lost backend fails the next check
-			c.Witness = key
+	keys := []string{witnessKey(hosts)}
+	if m.Ordered {
+		keys = []string{witnessKey(ordered(hosts)), keys[0]}
+	}
+	if keys[0] == c.Witness {
+		return
+	}
+	for _, key := range keys {
+		if rows, _ := c.QueryIfAllowed(ctx, fmt.Sprintf(testifySQL, key)); len(rows) != 1 || rows[0][0] != "t" { // a lost backend fails the next check
+			return
 		}
 	}
+	c.Witness = keys[0]
 }
