@@ -31,7 +31,8 @@ def case(site):
     copier.must(f"SELECT 1 AS v INTO {'' if CONTROL else KIND} copied")
     server.sql("INSERT INTO other VALUES (1)")
     server.await_check()
-    os.kill(int(server.wire().must("SELECT pg_backend_pid()")[0][0]), signal.SIGKILL)
+    victim = server.wire()  # kept open, or its process might end by itself first
+    os.kill(int(victim.must("SELECT pg_backend_pid()")[0][0]), signal.SIGKILL)
 
     def recovered():
         with contextlib.suppress(Exception):
