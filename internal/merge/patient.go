@@ -19,11 +19,10 @@ import (
 // cancelInterval is how often such a flush is cancelled until it ends. A cancel that comes between two statements does nothing.
 const cancelInterval = 50 * time.Millisecond
 
-// waitsInFlush reports whether a blocked row should. A transaction_timeout ends the client's session, so only that can wait under one.
+// waitsInFlush reports whether a blocked row should.
 func (c *Client) waitsInFlush() bool {
 	r := &c.row
-	return r.outcome == Blocked && r.AtArrival() && (c.request.Proof == nil || !c.request.Proof.LimitsTransactions()) &&
-		!r.anyRow(func(r *row) bool { return r.suspect || r.shape.table.stale.Load() })
+	return r.outcome == Blocked && r.AtArrival() && !r.anyRow(func(r *row) bool { return r.suspect || r.shape.table.stale.Load() })
 }
 
 // flushPatiently waits for a backend for at most patience. If that has not run out, it reports true and sets c.result.
@@ -31,6 +30,10 @@ func (c *Client) flushPatiently(patience time.Duration) (over bool) {
 	e, r, lane := c.engine, &c.row, c.lane()
 	ctx, interrupt := context.WithCancel(e.ctx)
 	defer interrupt()
+	var limit string
+	if c.request.Proof != nil {
+		limit = c.request.Proof.TransactionTimeout()
+	}
 	done := make(chan struct{})
 	e.spawn(func() {
 		defer close(done)
@@ -40,7 +43,7 @@ func (c *Client) flushPatiently(patience time.Duration) (over bool) {
 		refusal, refused := errors.AsType[*wire.Error](err)
 		switch over = err == nil || refused; {
 		case err == nil:
-			c.runPatiently(ctx, l, lane)
+			c.runPatiently(ctx, l, lane, limit)
 		case isFatal(err): // its session says so
 			r.outcome = Replay
 		case refused:
@@ -62,7 +65,7 @@ func (c *Client) flushPatiently(patience time.Duration) (over bool) {
 }
 
 // runPatiently gives the row an outcome, and ends the lease. The flush is cancelled when ctx ends.
-func (c *Client) runPatiently(ctx context.Context, l pooledLease, lane pool.Table) {
+func (c *Client) runPatiently(ctx context.Context, l pooledLease, lane pool.Table, limit string) {
 	e, r := c.engine, &c.row
 	w := &wait{lane: lane, key: r.awaited(), timeout: c.request.LockTimeout, began: e.now()}
 	e.waits.begin(w)
@@ -70,7 +73,9 @@ func (c *Client) runPatiently(ctx context.Context, l pooledLease, lane pool.Tabl
 	r.outcome = Uncertain
 	panicked := e.flushPanics.Run(func() {
 		job := flush.Job{Rows: []*flush.Row{&r.Row}, Units: r.unit != nil, Now: w.began, Offset: &e.offset}
-		result := l.FlushPatiently(&job, flush.Waiter{LockTimeout: w.timeout, StatementTimeout: c.request.StatementTimeout, StopCancels: stopCancels})
+		result := l.FlushPatiently(&job, flush.Waiter{
+			LockTimeout: w.timeout, StatementTimeout: c.request.StatementTimeout, TransactionTimeout: limit, StopCancels: stopCancels,
+		})
 		r.outcome = c.judgePatient(&result, e.now()-w.began)
 	})
 	e.waits.end(w, e.now())
@@ -130,6 +135,10 @@ func (c *Client) judgePatient(result *flush.Result, took time.Duration) Outcome 
 		return refuse(stopTimedOut.Err)
 	case wire.HasCode(result.Err, wire.CodeCancelled), wire.HasCode(result.Err, wire.CodeDeadlock): // the first by an operator, or by its code
 		return refuse(&wire.Error{Severity: own.Severity, Code: own.Code, Message: own.Message, Detail: own.Detail, Hint: own.Hint})
+	case result.OutlastedClient:
+		return refuse(own)
+	case wire.HasCode(result.Err, wire.CodeLockTimeout) && result.Named && own.Where != "": // its code has raised that, or would not wait
+		return refuse(own)
 	case r.unit == nil && r.shape.Plan.AtArrival && own != nil && flush.IsDuplicate(own): // with a later time it could get past the key
 		return refuse(own)
 	case result.End == batch.RolledBack && result.Cause == batch.TableChanged:
@@ -138,12 +147,16 @@ func (c *Client) judgePatient(result *flush.Result, took time.Duration) Outcome 
 	case result.End == batch.RolledBack && result.Cause == batch.NoFault:
 		return replan
 	}
-	if notices := r.Notices; r.unit == nil && result.IsOwnError(r.shape.Plan) {
+	// Its session would tell a bad row's error exactly. But there it could succeed, ahead of newer rivals that keep their times.
+	hasRivals := r.anyRow(func(r *row) bool { return r.shape.Plan.AtArrival })
+	exact := r.unit == nil && result.Named && !r.shape.Plan.Table.Deferred // the flush has tested that early
+	draws := r.anyRow(func(r *row) bool { return r.shape.Plan.MayDraw() }) // what it has drawn is not known
+	if notices := r.Notices; result.IsRowsError() && !draws && (exact || hasRivals) {
 		outcome := refuse(own)
 		r.Notices = notices
 		return outcome
-	} else if r.anyRow(func(r *row) bool { return r.shape.Plan.AtArrival }) {
-		return refuse(ErrLate) // newer rivals have queued behind it, and keep their times
+	} else if hasRivals {
+		return refuse(ErrLate)
 	}
 	return Replay
 }

@@ -17,7 +17,9 @@ func TestRowThatFailsAfterItsWaitIsNotStoredLate(t *testing.T) {
 		"a raised error":  {"RAISE 'no' USING ERRCODE = 'U0001'", "", "U0001"},
 		"a raised cancel": {"RAISE query_canceled", "", "57014"},
 		"a bad value":     {"NEW.v = 1 / (NEW.v - 1)", "", "22012"},
-		"another error":   {"NEW.v = (NEW.v || 'x')::int", "", "40001"},
+		"a bad cast":      {"NEW.v = (NEW.v || 'x')::int", "", "22P02"},
+		"a raised 55P03":  {"RAISE lock_not_available", "", "55P03"},
+		"another error":   {"ASSERT false", "", "40001"},
 		"a cancel":        {"NULL", "pg_cancel_backend", "57014"},
 		"a termination":   {"NULL", "pg_terminate_backend", ""},
 	}, func(t *testing.T, f fault) {

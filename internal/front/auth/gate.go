@@ -49,6 +49,7 @@ type Database interface {
 	LoginStretch() int
 	Trip() time.Duration
 	System() string
+	Hosts() []string
 	PausedOn() string
 	PausedSince() time.Time
 	Stamp(ctx context.Context, database, user string) (logins.Stamp, error)

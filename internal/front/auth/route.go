@@ -3,6 +3,7 @@ package auth
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -108,11 +109,19 @@ func (g *Gate) isAmbiguous(name string, kind backend.Replication) bool {
 		return false
 	}
 	for _, r := range g.consoles {
-		if system := r.db.System(); r != g.fallback && (system == "" || system != g.fallback.db.System()) {
+		if r != g.fallback && !r.isClusterOf(g.fallback) {
 			return true
 		}
 	}
 	return false
+}
+
+// isClusterOf reports whether two realms are known to be of one cluster. One that has reached no server yet is if they share a host.
+func (r *realm) isClusterOf(other *realm) bool {
+	if system := r.db.System(); system != "" {
+		return system == other.db.System()
+	}
+	return slices.ContainsFunc(r.db.Hosts(), func(host string) bool { return slices.Contains(other.db.Hosts(), host) })
 }
 
 // objection returns why a client that has proved who it is may not go where its packet leads, or nil.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
-	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
@@ -14,6 +13,8 @@ import (
 // Waiter is that client. A timeout of zero is no limit.
 type Waiter struct {
 	LockTimeout, StatementTimeout time.Duration
+	// TransactionTimeout is that setting's value, or empty.
+	TransactionTimeout string
 	// StopCancels keeps the client's cancel from the backend from now on, and reports whether it has come.
 	StopCancels func() (cancelled bool)
 }
@@ -24,7 +25,9 @@ func (b *Backend) FlushPatiently(job *Job, w Waiter) Result {
 	defer func() { b.patience, b.patient = usual, nil }()
 	b.patience, b.patient = Patience{Lock: w.LockTimeout, Statement: w.StatementTimeout}, &w
 	job.LockWait, job.Careful = w.LockTimeout, true
-	return b.Flush(job)
+	result := b.Flush(job)
+	result.OutlastedClient = w.TransactionTimeout != "" && result.End == batch.RolledBack && wire.HasCode(result.Err, codeTransactionTimeout)
+	return result
 }
 
 // allowWaits gives a patient transaction its client's limits.
@@ -37,6 +40,9 @@ func (p *program) allowWaits() {
 	}
 	p.set("lock_timeout", limit(p.backend.patience.Lock))
 	p.set("statement_timeout", limit(p.backend.patience.Statement))
+	if limit := p.backend.patient.TransactionTimeout; limit != "" {
+		p.set("transaction_timeout", []byte(limit))
+	}
 }
 
 // outlastCancels follows a commit, for which the client's cancel is too late. If that has ended the wait for a standby, it waits again.
@@ -47,16 +53,14 @@ func (b *Backend) outlastCancels(end ending) ending {
 	return end
 }
 
-// IsOwnError reports whether a patient flush of one row has had the error that its client's text would.
-// That is a constraint's, a value's, or one that a function has raised. Any other may come from the SQL around the row.
-func (r *Result) IsOwnError(of *plan.Plan) bool {
+// IsRowsError reports whether a patient flush has had an error that its client's text would.
+// That is a constraint's, a policy's, a value's, or one that a function has raised. Any other may come from the SQL around the row.
+func (r *Result) IsRowsError() bool {
 	e, refused := wire.Refusal(r.Err)
-	switch {
-	case !refused || r.Cause != batch.BadRow || !r.Named || r.Unbound:
-	case of.Table.Deferred: // the flush has tested that early
-	case len(of.Sequences) > 0 || of.Code != nil && len(of.Code.Sequences) > 0: // its draws are not known
-	default:
-		return inClass(e, classIntegrity, classData) && e.Code != codeCheckFailed || e.Field(wire.FieldRoutine) == "exec_stmt_raise"
+	if !refused || r.Cause != batch.BadRow || r.InGuard || r.Unbound {
+		return false
+	} else if routine := e.Field(wire.FieldRoutine); inClass(e, classIntegrity) || routine == "exec_stmt_raise" || routine == "ExecWithCheckOptions" {
+		return true
 	}
-	return false
+	return r.Named && inClass(e, classData) && (e.Code != codeCheckFailed || e.Where != "")
 }

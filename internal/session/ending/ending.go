@@ -13,7 +13,7 @@ var (
 	ErrClientLeft = errors.New("the client has left")
 	ErrReset      = errors.New("the stream to the client is broken")
 	ErrClose      = errors.New("the client could not take an error, and connects again after a close")
-	ErrExited     = errors.New("the client has had its own error as FATAL, under exit_on_error")
+	ErrExited     = errors.New("the client has had its own error as FATAL, as under exit_on_error")
 	ErrTold       = errors.New("the client has been told of a lost backend")
 	ErrDraining   = errors.New("the node is draining")
 	ErrSeenOff    = errors.New("the client has been told of the drain")

@@ -220,6 +220,9 @@ func (p *Pool) Vouches() bool { return p.upstream.Vouches() }
 // System returns the identifier of the primary's cluster, or "".
 func (p *Pool) System() string { return p.upstream.System() }
 
+// Hosts returns the addresses that upstream lists.
+func (p *Pool) Hosts() []string { return p.upstream.Hosts() }
+
 // LoginCache returns how long an answer about a login may be reused.
 func (p *Pool) LoginCache() time.Duration { return p.loginCache }
 

@@ -4,6 +4,7 @@ package environ
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
@@ -94,12 +95,16 @@ func (e *Env) Watch(p *login.Profile) {
 	}
 }
 
-// LimitsTransactions reports whether the session has a transaction_timeout.
-func (e *Env) LimitsTransactions() bool {
-	if value, set := e.Settings.Get("transaction_timeout"); set {
-		return value != "0"
+// TransactionTimeout returns the value of that setting, or "" if the session has no such limit.
+func (e *Env) TransactionTimeout() string {
+	value, set := e.Settings.Get("transaction_timeout")
+	if !set {
+		value = strconv.FormatInt(e.Watched.TransactionTimeout.Milliseconds(), 10)
 	}
-	return e.Watched.TransactionTimeout > 0
+	if value == "0" {
+		return ""
+	}
+	return value
 }
 
 // ExitsOnError reports whether a server would end the session at any error.
