@@ -19,4 +19,7 @@ The campaign is an independent program that is not part of this project. [This p
 - A lock on `pg_auth_members` holds up mapped clients. A console's login may release held logins of its role, whose triggers then commit in a pause.
 - A merged read whose flushed Parse gave up its backend may keep that Parse's inferred types past a migration.
 - A duplicate in a unit of several rows may run again with a later time. A reading in an evenly moving queue was lost twice in twenty, once, on overloaded cores.
+- `EXPLAIN EXECUTE` of a missing statement sends an extra RowDescription.
+- `TestDDLKeepsNoMemory` failed once on overloaded cores. The heap is a sawtooth of 3 MB that does not grow, and the test depends on where its two samples fall. What fills and empties is not known.
+- `TestScripts` once found its node's port taken, while cases with another way of reserving ports ran on the same machine. That this was the cause is inferred.
 - Not tried: HAProxy before the nodes, a full disk on a node, psqlODBC, Rails 7 and later.

@@ -8,6 +8,6 @@ Found by a model testing the core's blocked rows.
 
 **Cause.** It waited in a patient flush, which has only the client's other two timeouts.
 
-**Fix.** That timeout ends the session, so a client that has one waits in its session. There a write that is too late gets 40001. The login's profile has the default.
+**Fix.** The patient flush has that timeout too, and its 25P04 ends the client's session. A first fix left such a row to its session, which [lost a newer write](loss-transaction-timeout-lets-an-older-guarded-write-beat-a-newer-one.md). The login's profile has the default.
 
 **Test.** test/known/fixed/hang-upsert-behind-a-lock-ignores-transaction-timeout.py.

@@ -10,4 +10,4 @@ Case: loss-bind-of-a-prepare-past-the-limit-leaves-an-old-lastval
 
 **Fix.** A Bind of such a name counts in the same way.
 
-**Test.** [The case](../../test/known/fixed/loss-bind-of-a-prepare-past-the-limit-leaves-an-old-lastval.py).
+**Test.** [The case](../../test/known/fixed/loss-bind-of-a-prepare-past-the-limit-leaves-an-old-lastval.py), and `TestSessionIsFollowedPastItsBounds`.

@@ -12,6 +12,6 @@ Found by a model testing the core's blocked rows.
 That left a wait of less than `max-hold`: the rivals that have queued behind the row keep their times, and its session does not know of them.
 So a row with its time of arrival no longer leaves a patient flush. It gets each error that is surely its own: a constraint's, a value's or a raised one. After any other it gets 40001.
 
-**Cost.** A bad row that has waited for a lock gets 40001 in place of its own error if it draws from a sequence, its table has a deferred constraint, or it is one of several in a request. Its retry gets that error.
+**Cost.** A bad row that has waited for a lock gets 40001 in place of its own error if it draws from a sequence. Its retry gets that error. A good one that returns over 64 KB gets 40001 too, which is a known issue.
 
 **Test.** test/known/fixed/loss-cancelled-upsert-runs-again-with-a-later-time-and-beats-a-newer-one.py, and `TestRowThatFailsAfterItsWaitIsNotStoredLate`.
