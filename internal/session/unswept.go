@@ -52,7 +52,7 @@ func (s *session) readsLost(st *prepared.Statement) bool {
 // refusesLost fails a statement that reads one. A name that only a later definition has brought is taken for new,
 // and so is any in a transaction that makes definitions.
 func (s *session) refusesLost(v *plain.Verdict) bool {
-	if (v.Kinds|s.link.Work.Reach.Kinds).Has(plain.Definitions) || !s.mayMiss(v) {
+	if (v.Kinds | s.link.Work.Reach.Kinds).Has(plain.Definitions) || !s.mayMiss(v) {
 		return false
 	}
 	defined, _ := s.catalog.Customs.Names(s.aside(), max(s.unswept.since, v.Verified())) // or it is refused
