@@ -32,8 +32,8 @@ A convoy must be able to run a read again: one that fails, is wide or slow, or w
 
 - **A read that has run without a passed check is proved again**, by definitions verified since. That is one rule for a refuted check, a lost backend and a rider that stopped waiting.
   The next convoy does it, or the session once it has a backend of its own, so an outage of the server costs nothing extra. If the read may have left something, or the catalog cannot be read, it gets 40001.
-- By itself that gave 40001 for any migration that made a busy read impure, however long before. So **a convoy looks before its first read**. A guard at its head makes the server skip all reads, at no further round trip.
-  Its failure is an error in the server's log, so for a second after any change the look has a round trip of its own, and cannot fail.
+- By itself that gave 40001 for any migration that made a busy read impure, however long before. So **a convoy looks before its first read**. That has a round trip of its own.
+  A guard at the convoy's head saved that trip, but [logged an error for each `ANALYZE`](bugs/error-analyze-makes-convoys-log-errors.md), and was deleted.
 
 What remains: a change that commits while the convoy runs gives 40001. A read that its rider has given up may still run later, and so meet a change that comes after the second proof. A definition that comes and goes between the two proofs is not seen.
 

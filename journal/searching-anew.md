@@ -22,4 +22,6 @@ The campaign is an independent program that is not part of this project. [This p
 - `EXPLAIN EXECUTE` of a missing statement sends an extra RowDescription.
 - `TestDDLKeepsNoMemory` failed once on overloaded cores. The heap is a sawtooth of 3 MB that does not grow, and the test depends on where its two samples fall. What fills and empties is not known.
 - `TestScripts` once found its node's port taken, while cases with another way of reserving ports ran on the same machine. That this was the cause is inferred.
+- A reader found `quorum_test.go` weaker on needless refusals: it takes from the node's own memory which commits are needed, and should compute that.
+- A blocked row's `transaction_timeout` begins again with each of its waits.
 - Not tried: HAProxy before the nodes, a full disk on a node, psqlODBC, Rails 7 and later.

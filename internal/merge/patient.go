@@ -149,9 +149,10 @@ func (c *Client) judgePatient(result *flush.Result, took time.Duration) Outcome 
 	}
 	// Its session would tell a bad row's error exactly. But there it could succeed, ahead of newer rivals that keep their times.
 	hasRivals := r.anyRow(func(r *row) bool { return r.shape.Plan.AtArrival })
-	exact := r.unit == nil && result.Named && !r.shape.Plan.Table.Deferred // the flush has tested that early
-	draws := r.anyRow(func(r *row) bool { return r.shape.Plan.MayDraw() }) // what it has drawn is not known
-	if notices := r.Notices; result.IsRowsError() && !draws && (exact || hasRivals) {
+	exact := r.unit == nil && result.Named && !r.shape.Plan.Table.Deferred
+	// What it has drawn is not known, and the flush has tested a deferred constraint ahead of the unit's later rows.
+	unsure := r.anyRow(func(one *row) bool { return one.shape.Plan.MayDraw() || r.unit != nil && one.shape.Plan.Table.Deferred })
+	if notices := r.Notices; result.IsRowsError() && !unsure && (exact || hasRivals) {
 		outcome := refuse(own)
 		r.Notices = notices
 		return outcome

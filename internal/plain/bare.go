@@ -11,6 +11,11 @@ import (
 // pg_catalog, and each value has a built-in way to its column's type. Only a table could then hide one of its names.
 // This is a parser for a small part of SQL, and whatever it does not know is not bare.
 
+// NamesNoTable reports whether the statement is known to reach no relation.
+func (v *Verdict) NamesNoTable() bool {
+	return !v.Unread && !slices.ContainsFunc(v.objects, func(o *object) bool { return len(o.relations) > 0 })
+}
+
 // IsBare takes the text of the statement, and the types of its parameters.
 func (v *Verdict) IsBare(sql []byte, d sqltext.Dialect, params []uint32) bool {
 	if h := v.held; !h.Covered || h.Code || h.Secured || h.Actor != "" || slices.ContainsFunc(v.objects, func(o *object) bool { return o.varchars }) {

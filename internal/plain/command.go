@@ -150,7 +150,7 @@ func (s *scanner) declareCursor(c cursor) {
 }
 
 func (s *scanner) copy(c cursor) {
-	if s.untagged = true; c.is("(") {
+	if s.untagged, s.copies = true, true; c.is("(") {
 		s.query(c)
 		return
 	}

@@ -27,8 +27,9 @@ const (
 type row struct {
 	*storing
 	*layout
-	fires   bool      // it has a NEW
-	renamed []origins // if it comes through a view, all that it inserts, since the columns' names may differ
+	family  []relation // the table and its partitions
+	fires   bool       // it has a NEW
+	renamed []origins  // if it comes through a view, all that it inserts, since the columns' names may differ
 }
 
 func (j *lateJudge) judge() (found *Risk) {
@@ -92,10 +93,13 @@ func (r *row) skipsUnder(key uniqueKey) bool {
 
 // mayNotice reports whether anything else may look for an insert's duplicate, or catch its error.
 func (j *lateJudge) mayNotice(r *row) bool {
-	if _, deletes := j.deleted[r.table]; r.clients && r.whole && !deletes {
-		return r.fires && (j.looks || j.inBodies[r.table] || j.readsAny)
+	isAmong := func(names wordSet) bool {
+		return names[r.table] || slices.ContainsFunc(r.family, func(member relation) bool { return names[member.Name] })
 	}
-	return j.catches && !r.clients || j.looks || j.named[r.table] || j.readsAny
+	if _, deletes := j.deleted[r.table]; r.clients && r.whole && !deletes {
+		return r.fires && (j.looks || isAmong(j.inBodies) || j.readsAny)
+	}
+	return j.catches && !r.clients || j.looks || isAmong(j.named) || j.readsAny
 }
 
 // pairWrites pairs each write with its tables. If its target is a view or is not known, that may be any table that is reached.
@@ -118,7 +122,7 @@ func (j *lateJudge) pairWrites() {
 		}
 		for _, o := range targets {
 			fires := o.layout.has(catalog.Rule) || slices.ContainsFunc(o.effects, func(e effect) bool { return e.trigger != nil })
-			j.rows = append(j.rows, &row{w, &o.layout, fires, renamed})
+			j.rows = append(j.rows, &row{w, &o.layout, o.relations, fires, renamed})
 		}
 	}
 }

@@ -83,6 +83,7 @@ func (s *session) witnessLoan(n need) {
 		params = n.first.Desc.Params
 	}
 	l.Work.Lent.Bare = !v.Kinds.Has(plain.RunsCode) && v.IsBare(n.first.SQL, s.env.Dialect, params)
+	l.Work.Lent.Nameless = l.Work.Lent.Bare && v.NamesNoTable()
 }
 
 // vetLent confirms the proof of what has run on a lent backend, and fails it if that does not hold. Its request has yet to end.
@@ -104,7 +105,7 @@ func (s *session) objectionToLent() (*wire.Error, error) {
 	l := s.link
 	ask := func(sql string) ([][]string, error) { return l.Ask(relay.Query{SQL: sql, Place: relay.Behind}) }
 	rows, err := ask(check.PeekSQL)
-	if err != nil || l.Check.HoldsSoFar(rows, s.catalog.Database) {
+	if err != nil || l.Work.Lent.Nameless || l.Check.HoldsSoFar(rows, s.catalog.Database) {
 		return nil, err
 	}
 	verdicts := l.Work.Reach.ToRefresh()

@@ -31,9 +31,9 @@ func (u *unswept) take(names []string) {
 func (s *session) mayMiss(v *plain.Verdict, made ...string) bool {
 	return s.unswept.since != 0 && slices.ContainsFunc(v.Reads, func(name string) bool {
 		if name == plain.Unknown {
-			return !v.Kinds.Has(plain.RunsCode | plain.ShowsOrigins)
+			return !v.Kinds.Has(plain.RunsCode|plain.ShowsOrigins) && !slices.Contains(v.Mentions, name)
 		}
-		return !s.env.Knows(name) && !slices.Contains(s.unswept.swept, name) && !slices.Contains(slices.Concat(made, v.Settings, v.Locals), name)
+		return !s.env.Knows(name) && !slices.Contains(s.unswept.swept, name) && !slices.Contains(slices.Concat(made, v.Settings, v.Locals, v.Mentions), name)
 	})
 }
 
@@ -49,10 +49,9 @@ func (s *session) readsLost(st *prepared.Statement) bool {
 	return lost
 }
 
-// refusesLost fails a statement that reads one. A name that only a later definition has brought is taken for new,
-// and so is any in a transaction that makes definitions.
+// refusesLost fails a statement that reads one. A name that only a later definition has brought is taken for new, and so is one that it defines.
 func (s *session) refusesLost(v *plain.Verdict) bool {
-	if (v.Kinds | s.link.Work.Reach.Kinds).Has(plain.Definitions) || !s.mayMiss(v) {
+	if !s.mayMiss(v) {
 		return false
 	}
 	defined, _ := s.catalog.Customs.Names(s.aside(), max(s.unswept.since, v.Verified())) // or it is refused

@@ -6,6 +6,6 @@ Found by the test suite.
 
 **Cause.** A fix caused it: the refusal of [settings in doubt](../settings-in-doubt.md) took a definition's mention of a name for a read.
 
-**Fix.** A transaction that makes definitions is not refused. Its names are taken for new, like those of any later definition.
+**Fix.** The names in the definitions that a statement makes are taken for new, like those of any later definition.
 
 **Test.** `TestConvoyScripts`, "a read has its client's role and settings".

@@ -4,6 +4,7 @@ import (
 	"os"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
@@ -31,6 +32,7 @@ func TestOrdinaryWorkAndAnalyzeLogNoErrorOnTheServer(t *testing.T) {
 			return !replies.Failed()
 		})
 		working.advance(t, 50)
+		time.Sleep(2 * time.Second) // the stimulus: a node may trust definitions that have long been the same
 		for range analyses {
 			s.exec(t, "ANALYZE t")
 			working.advance(t, 5)

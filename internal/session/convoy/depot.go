@@ -1,6 +1,6 @@
 // Package convoy merges reads. A convoy is many clients' proved reads in one read-only transaction, sent in one write:
 //
-//	BEGIN READ ONLY, its limits, a guard, a Bind and an Execute for each read, ROLLBACK, the check, the look, Sync
+//	BEGIN READ ONLY, its limits, a Bind and an Execute for each read, ROLLBACK, the check, the look, Sync
 //
 // A read leaves nothing, so it may be taken back and run again, even once it is sent, if it is sure to have been such a read (Rerun). The rules are:
 //

@@ -64,7 +64,6 @@ const (
 	executes
 	own // of the convoy's, and has no result
 	setsLimits
-	guards
 	startsClock
 	stopsClock
 )
@@ -109,19 +108,8 @@ func (t *trip) encode() {
 	l, q, ahead := t.line, t.lane, relay.Op{Hidden: true, Begins: true}
 	l.BindAndExecute(nil, t.driver.Prepare(begin, ahead), ahead, nil)
 	limitsName, clockName := t.driver.Prepare(limits, ahead), t.driver.Prepare(clock, ahead)
-	guard, args := t.driver.Guard()
-	var head wire.Bind
-	if guard.SQL != "" {
-		head.Statement = t.driver.Prepare(guard, ahead)
-	}
-	for _, arg := range args {
-		head.Params = append(head.Params, []byte(arg))
-	}
 	t.steps = t.steps[:0]
 	t.runOwn(step{kind: setsLimits}, wire.Bind{Statement: limitsName, Params: [][]byte{strconv.AppendInt(nil, q.timeout.Milliseconds(), 10)}})
-	if head.Statement != nil {
-		t.runOwn(step{kind: guards}, head)
-	}
 	last, timed := q.timedAt.Load(), t.reads[t.groups[0].from].trial
 	timed = timed || t.left-plain.Moment(last) > timeEvery && q.timedAt.CompareAndSwap(last, int64(t.left))
 	readClock := wire.Bind{Statement: clockName, ResultFormats: wire.Formats{wire.Binary}}
@@ -325,7 +313,6 @@ func (d *decoder) takeOwnRow(s step, body []byte) error {
 		return errOutOfStep
 	case s.kind == setsLimits:
 		d.level = isolation(values[0])
-	case s.kind == guards:
 	case len(values[0]) != 8:
 		return errOutOfStep
 	case s.kind == startsClock:
@@ -365,8 +352,6 @@ func (t *trip) fail(rest []step, e *wire.Error) {
 			t.retryAll(&t.groups[skipped.group])
 		case executes:
 			t.retry(skipped.read)
-		case guards:
-			t.driver.NoteChange()
 		}
 	}
 }

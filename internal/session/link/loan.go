@@ -10,6 +10,7 @@ import (
 type lentWork struct {
 	Unvetted bool // it has run, and its proof is yet to be confirmed
 	Bare     bool // no function, operator or cast can give it another meaning
+	Nameless bool // and it names no table, so there is nothing to confirm
 }
 
 // Lasts is what a commit makes final.

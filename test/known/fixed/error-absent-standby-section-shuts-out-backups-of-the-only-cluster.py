@@ -13,11 +13,14 @@ def case(site):
     standby = server.backup(standby=True)
     if CONTROL:
         standby.start()
-    config = site.write("node.toml", f"""[upstreams.reads]
+    config = site.write(
+        "node.toml",
+        f"""[upstreams.reads]
 upstream = "postgres://postgres@{HOST}:{server.port},{HOST}:{standby.port}/postgres?sslmode=disable"
 standby = true
 databases = ["replica=postgres"]
-""")
+""",
+    )
     node = site.proxy(server, "--config", config)
     assert until(lambda: node.get("/readyz/reads")[0] == 200, 15 if CONTROL else 3) or not CONTROL
     node.sql("SELECT 1")

@@ -16,8 +16,11 @@ def case(site):
     if site.version < 17:
         raise Skip("no transaction_timeout")
     server = site.postgres()
-    server.sql("CREATE ROLE app LOGIN; CREATE TABLE t (k int PRIMARY KEY, n int, at timestamptz); GRANT ALL ON t TO app",
-               "INSERT INTO t SELECT g, 0, now() FROM generate_series(0, 9) g", f"ALTER ROLE app SET transaction_timeout = '{0 if CONTROL else '1h'}'")
+    server.sql(
+        "CREATE ROLE app LOGIN; CREATE TABLE t (k int PRIMARY KEY, n int, at timestamptz); GRANT ALL ON t TO app",
+        "INSERT INTO t SELECT g, 0, now() FROM generate_series(0, 9) g",
+        f"ALTER ROLE app SET transaction_timeout = '{0 if CONTROL else '1h'}'",
+    )
 
     def play(endpoint):
         clients, holder = [endpoint.wire(user="app") for _ in range(8)], server.wire()

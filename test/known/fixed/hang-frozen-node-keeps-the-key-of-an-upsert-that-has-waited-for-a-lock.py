@@ -38,19 +38,26 @@ def case(site):
             frozen.signal(signal.SIGSTOP)
         return True
 
-    if CONTROL:
-        link.inspect = freeze_at_the_row
-    else:
-        holder.must("BEGIN; SELECT FROM state FOR UPDATE")
-    client.send(Parse(UPSERT), Bind(1, "the-new-value"), Execute(), SYNC)
-    if not CONTROL:
-        assert until(lambda: server.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND now() - query_start > '0.6s'"))
-        frozen.signal(signal.SIGSTOP)
-        holder.must("ROLLBACK")
-    until(lambda: server.sql(HALF_SENT), 3)  # on a slow machine the node may be frozen between two flushes, and then holds nothing
+    def catch_half_sent():
+        if CONTROL:
+            link.inspect = freeze_at_the_row
+        else:
+            holder.must("BEGIN; SELECT FROM state FOR UPDATE")
+        client.send(Parse(UPSERT), Bind(1, "the-new-value"), Execute(), SYNC)
+        if not CONTROL:
+            assert until(lambda: server.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND now() - query_start > '0.6s'"))
+            frozen.signal(signal.SIGSTOP)
+            holder.must("ROLLBACK")
+        if until(lambda: server.sql(HALF_SENT), 3):
+            return True
+        frozen.signal(signal.SIGCONT)  # it was frozen between two flushes, and held nothing
+        client.read()
+        return False
+
+    assert any(catch_half_sent() for _ in range(5))
 
     began = time.monotonic()
-    reply = rival.execute(UPSERT, 1, "newer", timeout=40)
+    reply = rival.execute(UPSERT, 1, "newer", timeout=25)
     expect(
         reply.ok,
         f"after {time.monotonic() - began:.0f} s another node's upsert of that key has got {reply}; the half-sent flush is still there: {bool(server.sql(HALF_SENT))}",

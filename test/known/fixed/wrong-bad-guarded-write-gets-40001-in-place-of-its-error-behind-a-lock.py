@@ -9,7 +9,9 @@ Found by a model testing the fixes to lending and to blocked rows.
 from rig import CONTROL, Query, main, same, until
 
 UPDATE = "UPDATE {t} SET n = n + {n}, at = now() WHERE k = {k}" + ("" if CONTROL else " AND at < now()")
-UPSERT = "INSERT INTO {t} AS t VALUES ({k}, {n}, now()) ON CONFLICT (k) DO UPDATE SET n = t.n + EXCLUDED.n, at = EXCLUDED.at" + ("" if CONTROL else " WHERE t.at < EXCLUDED.at")
+UPSERT = "INSERT INTO {t} AS t VALUES ({k}, {n}, now()) ON CONFLICT (k) DO UPDATE SET n = t.n + EXCLUDED.n, at = EXCLUDED.at" + (
+    "" if CONTROL else " WHERE t.at < EXCLUDED.at"
+)
 TRIGGER = """CREATE FUNCTION {t}() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN IF NEW.n < 0 THEN %s; END IF; RETURN NEW; END$$;
 CREATE TRIGGER x BEFORE UPDATE ON {t} FOR EACH ROW EXECUTE FUNCTION {t}()"""
 KINDS = {
@@ -25,7 +27,9 @@ def case(site):
     server.sql("CREATE ROLE app LOGIN; GRANT ALL ON SCHEMA public TO app")
     server.sql("CREATE TABLE log (n int); CREATE TABLE parent (n int PRIMARY KEY); INSERT INTO parent SELECT generate_series(0, 99)", user="app")
     for t, (ddl, _) in KINDS.items():
-        server.sql(f"CREATE TABLE {t} (k int PRIMARY KEY, n int, at timestamptz); INSERT INTO {t} VALUES (1, 0, now()), (2, 0, now())", ddl.format(t=t), user="app")
+        server.sql(
+            f"CREATE TABLE {t} (k int PRIMARY KEY, n int, at timestamptz); INSERT INTO {t} VALUES (1, 0, now()), (2, 0, now())", ddl.format(t=t), user="app"
+        )
 
     def play(endpoint, t):
         client, holder, write = endpoint.wire(user="app"), server.wire(), KINDS[t][1].replace("now()", "'2020-01-01'" if CONTROL else "now()")

@@ -34,8 +34,6 @@ func (c *Carrier) inferAgain(st *prepared.Statement) ([]uint32, error) {
 		return nil, nil
 	} else if types, asked := r.inferred[st]; asked {
 		return types, nil
-	} else if l.Bound && (c.Reach.Kinds.Has(plain.Definitions) || st.Lookup != c.client.lookup()) { // a change may be the client's own
-		return nil, nil
 	}
 	l.Drop(relay.OwnName)
 	l.Parse(relay.OwnName, st.SQL, st.Declared, relay.Hidden())
@@ -56,8 +54,10 @@ func (c *Carrier) giveRetyped(b *wire.Bind, name []byte, st *prepared.Statement)
 		return false, err
 	}
 	told, types := st.Desc, slices.Clone(now)
+	// After a change of the client's own, the old types hold. The node cannot tell that from another's, so both readings must agree.
+	mayBeOwn := c.Line.Bound && (c.Reach.Kinds.Has(plain.Definitions) || st.Lookup != c.client.lookup())
 	for i, old := range told.Params {
-		if types[i] == old || b.Params[i] == nil || b.ParamFormats.At(i) != wire.Binary {
+		if types[i] == old || b.Params[i] == nil || b.ParamFormats.At(i) != wire.Binary && !mayBeOwn {
 			continue
 		} else if !convertsWhole(old, types[i]) {
 			return true, c.refuse(errMigrated(fmt.Sprint("the type of parameter $", i+1)))
