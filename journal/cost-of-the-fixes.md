@@ -18,7 +18,7 @@ bin/carpoolbench pgbench select insert tpcb call --rounds 1 --warm-up 1 --second
 - By the medians, the application lost 13%, explicit transactions 11 to 14%, and a call that passes through 25%. None was profiled.
 - These loads have one set of startup parameters, so they do not show [the largest cost](lent-backends.md).
 
-That was 86241e6f. The later fixes, of failovers and of blocked rows, were not timed.
+That was 86241e6f. The later fixes were not timed: of failovers, of blocked rows, and the further round trip of merged reads.
 
 An earlier comparison had 01b76328, whose flushes did not yet check their tables ahead of their rows. In thousands a second:
 
