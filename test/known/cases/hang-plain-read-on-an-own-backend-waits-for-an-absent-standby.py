@@ -1,0 +1,49 @@
+"""While the synchronous standby is away, a plain SELECT of a client in own-backend hangs until the standby is back.
+
+It is one read of a table, with no function of the user's and the default synchronous_commit. Directly, and for a client that shares
+backends, it is answered at once. It is enough that anything has committed while the read ran: an ordinary write just before the standby
+went, as here, or later one of autovacuum or of a session at synchronous_commit = local. Beside such a writer even SELECT 1 hangs.
+Neither statement_timeout nor a cancel ends the wait. The same cause gives each insert of such a client a barrier, so it commits twice.
+
+Control: the role is not in own-backend.
+Cause: an owner has no check behind its transactions (`Owns` in internal/session/check.go), so `Risk.Holds` fails and each request needs a barrier.
+`stillHolds` in internal/session/commit.go, which spares reads the wait for an absent standby, is false for any owner, though all that this
+one has ever run is proved. journal/process-ids.md accepts that price for commits only.
+Shows by chance.
+Found by a model testing own-backend under faults.
+"""
+
+from rig import CONTROL, Query, expect, main, until
+
+READ = "SELECT count(*) FROM orders"
+
+
+def case(site):
+    server = site.postgres()
+    server.sql("CREATE ROLE legacy LOGIN; CREATE TABLE orders (note text); CREATE TABLE other (note text); GRANT SELECT ON orders TO legacy")
+    standby = server.backup(standby=True).start()
+    server.sql("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+    assert until(lambda: server.sql("SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'"))
+    node = site.proxy(server, *([] if CONTROL else ["--own-backend", "legacy"]))
+    direct, proxied = server.wire(user="legacy"), node.wire(user="legacy")
+    for client in (direct, proxied, proxied):
+        client.must("SET statement_timeout = '60s'")
+        client.must(READ)
+
+    gate = server.wire()  # it only makes the reads last, and writes nothing
+    gate.must("BEGIN; LOCK orders")
+    direct.send(Query(READ))
+    proxied.send(Query(READ))
+    assert until(lambda: server.value("SELECT count(*) FROM pg_locks WHERE NOT granted") == "2")
+    server.sql("INSERT INTO other VALUES ('confirmed by the standby')")
+    standby.stop()
+    gate.must("ROLLBACK")
+
+    assert direct.read().ok
+    reply = proxied.read(timeout=8)
+    if not reply.ok:
+        standby.start()
+        expect(False, f"the direct read was answered at once. This one was {reply.end} for 8 s, and once the standby was back it got {proxied.read()}")
+
+
+main(case)
