@@ -15,22 +15,21 @@ bin/carpoolbench pgbench select insert tpcb call --rounds 1 --warm-up 1 --second
 ## What it shows
 
 - The main job and reads by key differ less between the builds than between runs. 98.8% of the main job's rows merged.
-- By the medians, the application lost 13%, explicit transactions 11 to 14%, and a call that passes through 25%. None was profiled.
+- By the medians, the application lost 12%, an insert in a transaction 10%, TPC-B 17%, and a call that passes through 24%. None was profiled.
 - These loads have one set of startup parameters, so they do not show [the largest cost](lent-backends.md).
 
-That was 86241e6f. The later fixes were not timed: of failovers, of blocked rows, and the further round trip of merged reads.
+That was b0c6bd7a. Two earlier builds were compared in the same way. Each cell has the release's runs and then the build's, in thousands a second:
 
-An earlier comparison had 01b76328, whose flushes did not yet check their tables ahead of their rows. In thousands a second:
-
-| Load | efbb7cd9 | 01b76328 |
+| Load | 01b76328 | 86241e6f, whose flushes also check their tables ahead of their rows |
 |---|---|---|
-| The main job | 172, 207, 226 | 198, 207, 213 |
-| The application | 33, 50, 48 | 41, 45, 47 |
-| Reads by key | 149, 163, 162 | 147, 171, 166 |
-| An insert in a transaction | 12.9, 14.2, 13.3 | 12.4, 12.8, 12.6 |
-| TPC-B | 4.5, 4.9, 4.9 | 4.1, 4.3, 4.1 |
-| A call | 15.2, 16.6, 16.8 | 12.3, 13.0, 13.6 |
+| The main job | 172, 207, 226; 198, 207, 213 | 199, 208, 205; 213, 196, 209 |
+| The application | 33, 50, 48; 41, 45, 47 | 48, 51, 46; 43, 42, 40 |
+| Reads by key | 149, 163, 162; 147, 171, 166 | 169, 165, 143; 152, 149, 171 |
+| An insert in a transaction | 12.9, 14.2, 13.3; 12.4, 12.8, 12.6 | 13.5, 14.4, 13.1; 12.0, 11.6, 12.1 |
+| TPC-B | 4.5, 4.9, 4.9; 4.1, 4.3, 4.1 | 4.7, 4.8, 4.7; 4.2, 3.8, 4.1 |
+| A call | 15.2, 16.6, 16.8; 12.3, 13.0, 13.6 | 16.5, 15.9, 16.8; 12.4, 12.4, 13.0 |
 
-So that check may cost the application, whose flushes have many tables, some 6%. That is within the spread of these runs.
+So that check may cost the application, whose flushes have many tables, some 5%. That is within the spread of these runs.
+The convoys' further round trip came after both. It does not show over loopback, and will on a distant server.
 
 Not measured: the further round trip under `role-map`, the plans that `ANALYZE` now ends, and the sweeps for custom settings on a huge catalog.

@@ -176,6 +176,8 @@ func (f *flow) constant(c *cursor) origins {
 		return origins{{spring: argumentOf(f.body.name, string(c.text()))}}
 	case c.tok.Kind == sqltext.Param && f.inCode:
 		return from(aName, string(c.text()))
+	case c.tok.Kind == sqltext.String && strings.Contains(string(c.text()), anyText):
+		return from(aName, anyText)
 	case m == nowWord:
 		return from(theClock, "")
 	case m == notGiven, m == noSpan, isLiteral(c.tok) && !strings.ContainsAny(string(c.text()), "123456789"):

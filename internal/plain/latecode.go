@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -151,6 +152,7 @@ func (j *lateJudge) readFunction(f *function) (read bool) {
 	case f.Tree != "":
 		j.loose = append(j.loose, strand{spring: argumentOf(f.Name, star)})
 		result = append(result, j.readTree(f.Tree, false)...)
+		j.noteTablesRead(f.Tree)
 	case f.Language != "sql" && f.Language != "plpgsql":
 		if read = f.Sort == "a"; f.body != nil { // its strings may be SQL
 			j.body, j.loose = body{}, append(j.loose, strand{spring: argumentOf(f.Name, star)})
@@ -172,6 +174,20 @@ func (j *lateJudge) readFunction(f *function) (read bool) {
 	j.define(spring{aResult, f.Name}, result)
 	j.define(spring{aResult, strconv.Itoa(int(f.OID))}, result)
 	return read
+}
+
+// noteTablesRead names the tables of a parsed body, as a text would, unless it has only an insert's own target.
+func (j *lateJudge) noteTablesRead(tree string) {
+	if treeInserts.MatchString(tree) && strings.Count(tree, "{RANGETBLENTRY ") == 1 {
+		return
+	}
+	for _, o := range j.tables {
+		for _, r := range o.relations {
+			if strings.Contains(tree, fmt.Sprintf(":relid %d ", r.OID)) {
+				j.named[r.Name] = true
+			}
+		}
+	}
 }
 
 // onlyComputes reports whether each function of a name is immutable. An operator or a definition that calls one passes on the arguments itself.

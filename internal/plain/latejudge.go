@@ -27,7 +27,7 @@ const (
 type row struct {
 	*storing
 	*layout
-	family  []relation // the table and its partitions
+	family  []relation // what may be its partitions
 	fires   bool       // it has a NEW
 	renamed []origins  // if it comes through a view, all that it inserts, since the columns' names may differ
 }
@@ -122,9 +122,22 @@ func (j *lateJudge) pairWrites() {
 		}
 		for _, o := range targets {
 			fires := o.layout.has(catalog.Rule) || slices.ContainsFunc(o.effects, func(e effect) bool { return e.trigger != nil })
-			j.rows = append(j.rows, &row{w, &o.layout, o.relations, fires, renamed})
+			j.rows = append(j.rows, &row{w, &o.layout, j.familyOf(o), fires, renamed})
 		}
 	}
+}
+
+// familyOf returns the tables that may be partitions of one, since they have one of its keys.
+func (j *lateJudge) familyOf(o *object) (family []relation) {
+	isShared := func(key uniqueKey) bool {
+		return slices.ContainsFunc(o.layout.keys, func(own uniqueKey) bool { return slices.Equal(own.columns, key.columns) })
+	}
+	for _, other := range j.tables {
+		if o.parent && slices.ContainsFunc(other.layout.keys, isShared) {
+			family = append(family, other.relations...)
+		}
+	}
+	return family
 }
 
 // agreeIn notes the values of some columns, and reports whether each is one constant or parameter.

@@ -1,9 +1,8 @@
-"""Two inserts, sent 1.1 s apart in a PAUSE under a key in seconds, are both confirmed, and one is skipped in silence. They should get 40001, or both be stored.
+"""Two inserts, sent 1.1 s apart in a PAUSE under a key in seconds, are both confirmed, and one is skipped in silence. They should get 40001, or both be stored (P198, P199).
 The judge misses three ways to skip a duplicate: a partition's trigger that looks in that partition; a trigger that looks through a function with a standard SQL body;
 and ON CONFLICT in a format() whose time stands in a quoted '%s'. The released program has this too.
 
 Control: nothing is held.
-Cause: mayNotice knows only the written table's name in bodies that are text; and readStrings, it seems, takes a quoted placeholder for a constant.
 Found by a model testing the judge of late writes.
 """
 
