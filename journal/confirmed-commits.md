@@ -1,6 +1,6 @@
 # What a successor must have
 
-**Problem.** The node inferred what had been confirmed from the log's position and `xmax` at its health checks. Testers showed both errors. It asked too little: the last half second was unknown to it,
+**Problem.** The node inferred what had been confirmed from the log's position and `xmax` at its health checks. Models testing it showed both errors. It asked too little: the last half second was unknown to it,
 and beside any open writer the last commits stayed unknown for good. It asked too much: a rollback behind a waiting commit made it refuse its synchronous standby.
 
 ## Where a commit comes from

@@ -1,6 +1,6 @@
 # A standby is current only on evidence
 
-**Problem.** The lag was the age of the oldest reading of the primary's log that a standby had not passed, and zero if there was none. Testers found four ways to have none: a primary out of reach,
+**Problem.** The lag was the age of the oldest reading of the primary's log that a standby had not passed, and zero if there was none. Models testing it found four ways to have none: a primary out of reach,
 a promotion that dropped the readings, a drill whose timeline hid the true primary, and a standby past the fork. In a fifth case a reading could never be passed.
 
 Now the node keeps, for each standby, when it was last known to have all commits. Only evidence moves that on, so whatever is not foreseen makes the lag grow.

@@ -32,7 +32,7 @@ A deferred trigger runs behind any confirmation, and `SET CONSTRAINTS` would cha
 ## Only single statements
 
 Version 0.4.0 also lent to transactions. Their later statements are not known when the backend is chosen. So the node completed the resets that they spelt, and refused with 40001 what it could not complete.
-Testers then found a leaked role, a row in the wrong schema, a lost timeout, a snapshot taken too early, a failed `ROLLBACK TO` and a batch that was refused for ever, all in that mechanism.
+Models testing it then found a leaked role, a row in the wrong schema, a lost timeout, a snapshot taken too early, a failed `ROLLBACK TO` and a batch that was refused for ever, all in that mechanism.
 
 | Option | Verdict |
 |---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 [Shared plans](shared-plans.md) and [flushes' plans](flushes-keep-their-plans.md) each rested on a list of what a plan can hold, and each asked the server only about that.
-Testers found seventeen things that were on no list: a composite's fields, an array of `regclass`, a text search inside a view, row security without a policy, and more.
+Models testing it found seventeen things that were on no list: a composite's fields, an array of `regclass`, a text search inside a view, row security without a policy, and more.
 Four lists had the types whose literals are names, and no two agreed.
 
 ## The rule

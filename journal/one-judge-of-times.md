@@ -5,7 +5,7 @@ It replaces the two judges of [time-of-arrival](time-of-arrival.md).
 ## The problem
 
 The planner judged the statements that it could read, and a list of words judged the rest. Each left some keys to the other, and both took what they did not know for safe.
-Testers found 18 silent losses, each in another spelling or behind a wait that counted as no hold. They also found two false errors, one for every job of pg-boss.
+Models testing it found 18 silent losses, each in another spelling or behind a wait that counted as no hold. They also found two false errors, one for every job of pg-boss.
 
 ## Options
 
@@ -54,7 +54,7 @@ In the trial that raised the refusals of such inserts, with 150 clients on 16 ba
 At first it also refused a lone client's first write on a new node. So a hold of under 100 ms counts only if somebody has queued meanwhile.
 We tried that for any hold below `max-hold`. On an overloaded machine a crowd then waited long for logins, and 3 of 8 runs behind a lock lost 1 to 7 readings.
 
-## What a second tester found
+## What a second model found
 
 Four cases, of which the judge had caused three: [pieced SQL and rounded variables](bugs/loss-held-call-with-pieced-sql-or-a-rounded-variable-is-no-longer-refused.md),
 [plain inserts](bugs/error-plain-insert-that-names-its-table-twice-is-refused-as-late.md) and [queues](bugs/error-queue-whose-lease-is-in-epoch-seconds-is-refused-as-late.md).

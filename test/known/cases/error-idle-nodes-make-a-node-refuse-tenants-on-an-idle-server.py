@@ -1,7 +1,7 @@
 """26 nodes share a default server, and all are idle. On one of them 150 tenants, each with a role of its own, send one read. The node serves about
 four a second and leaves its backends idle in between. After 30 s the rest get 53300. The same node with as few backends, but alone, serves all in seconds.
 
-The same wait is a cause of K41's tails. With three time zones at login and one function that bars lending, 26 nodes under a light load
+The same wait is a cause of the tails of large fleets. With three time zones at login and one function that bars lending, 26 nodes under a light load
 answered reads in 400 to 700 ms at the median, and with more zones or paths that grows by half a second for each.
 
 Who meets it: a fleet of sidecars or many small nodes, with more roles, databases or sets of startup parameters than a node has backends.

@@ -1,7 +1,7 @@
 """A plain INSERT, with no ON CONFLICT and no condition, gets 40001 "its time would decide a conflict" after a PAUSE of 0.2 s, or in a full pool with no fault.
 It is enough that a unique key of the table holds a rounded time, or an ID that a function makes from the clock, and that the table's name comes up once more:
 in RETURNING t.*, in a subquery that finds a parent, or in a SELECT behind it. A trigger with any EXCEPTION clause or a DO ALSO NOTIFY rule does the same.
-None of these inserts can be skipped: a duplicate would get 23505. The release (efbb7cd9) serves them all, so this is a regression.
+None of these inserts can be skipped: a duplicate would get 23505. 0.4.0 serves them all, so this is a regression.
 
 Control: the table is named once, and has no such trigger or rule.
 Found by a model testing the fixes for late times.

@@ -1,4 +1,4 @@
-"""Ordinary job queues get 40001 "its time would decide a conflict" after a PAUSE of 0.2 s. The release (efbb7cd9) serves each, so this is a regression.
+"""Ordinary job queues get 40001 "its time would decide a conflict" after a PAUSE of 0.2 s. 0.4.0 serves each, so this is a regression.
  - a lease of 30 or 90 s whose times are epoch seconds: SET visible = extract(epoch FROM now()) + 30 WHERE visible <= extract(epoch FROM now());
    With no fault, 30 such workers on 6 backends had 207 of 300 claims refused; on the release none;
  - a lease whose span is negative and added, locked_at < now() + $1 with '-00:30:00', as Hangfire.PostgreSql spells it (from memory);

@@ -1,6 +1,6 @@
 """A client is at max-client-statements. Its next SQL PREPARE works, and it runs that statement by Bind, as PQexecPrepared does, and not by EXECUTE.
 After DEALLOCATE, lastval() is that of the order before, and the next line is stored under the wrong order, with no error.
-This is loss-prepare-past-the-limit-leaves-an-old-lastval by the other protocol. The release (efbb7cd9) has it too.
+This is loss-prepare-past-the-limit-leaves-an-old-lastval by the other protocol. 0.4.0 has it too.
 
 Control: the client is under the limit.
 Found by a model testing the fixes for a session's bounds.

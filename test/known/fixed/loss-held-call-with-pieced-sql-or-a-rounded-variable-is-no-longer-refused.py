@@ -1,4 +1,4 @@
-"""Writes that the release (efbb7cd9) refuses with 40001 behind a PAUSE now run late, and confirmed data is lost in silence. So this is a regression.
+"""Writes that 0.4.0 refuses with 40001 behind a PAUSE now run late, and confirmed data is lost in silence. So this is a regression.
 Readings sent 1.1 s apart get one second and are skipped, and an older state overwrites a newer one, when
  - a function rounds the time by a variable that is declared without a value: DECLARE t timestamptz(0); BEGIN t := now();
  - it pieces its SQL together: EXECUTE 'INSERT INTO readings (device) VALUES (' || d || ') ON CONFLICT DO NOTHING';

@@ -1,4 +1,4 @@
-"""Two inserts, sent 1.1 s apart in a PAUSE under a key in seconds, are both confirmed, and one is skipped in silence. They should get 40001, or both be stored (P198, P199).
+"""Two inserts, sent 1.1 s apart in a PAUSE under a key in seconds, are both confirmed, and one is skipped in silence. They should get 40001, or both be stored.
 The judge misses three ways to skip a duplicate: a partition's trigger that looks in that partition; a trigger that looks through a function with a standard SQL body;
 and ON CONFLICT in a format() whose time stands in a quoted '%s'. The released program has this too.
 

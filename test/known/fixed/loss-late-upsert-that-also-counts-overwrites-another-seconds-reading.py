@@ -2,7 +2,7 @@
  - ON CONFLICT (device, at) DO UPDATE SET value = excluded.value, revision = readings.revision + 1, under a key in seconds: three readings that were sent 1.1 s apart
    get one second, and two values are lost. The manual exempts only "an upsert that only adds to a counter"; this one also overwrites.
  - UPDATE .. SET at = now() WHERE coalesce(at, now() - interval '1 day') < now(): an older state overwrites a newer one.
-The release (efbb7cd9) has both too.
+0.4.0 has both too.
 
 Control: the upsert has no counter, and the guard is coalesce(at, '-infinity') < now().
 Found by a model testing the fixes for late times.
