@@ -581,3 +581,4 @@ A model that did not write these read each against the old one. It did not run t
 | Two cases of a killed node's commit in a pause block it by an advisory lock | As strict: `PAUSE` must succeed, and no row may follow |
 | `wrong-killed-nodes-kernel-resends-a-commit-in-a-pause` lets `PAUSE` fail | **Weaker,** in step with the product, but only with 55000 that names the backend, and it must succeed afterwards. No row may be stored either way |
 | The test of orphans drops the idle transaction that was cleared; the seal's must outlast two runs | The first rule was reversed on purpose, and a case now shows the new one. The second is stricter |
+| `TestDefinitionsComeAndGoUnderLoad` lets each client get 55000 once, and connect again | It always let a client lose its own mark, which [is now refused](settings-in-doubt.md) in place of that. A rehearsal failed on that refusal. As strict on others' marks, and a refused use does not count |

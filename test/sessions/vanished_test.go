@@ -115,7 +115,7 @@ func TestReadingAllStateChangesNothing(t *testing.T) {
 }
 
 // TestDefinitionsComeAndGoUnderLoad has clients race with DDL from elsewhere. Each use leaves the client's mark
-// under a name that no lasting definition has, and nobody may see another's.
+// under a name that no lasting definition has, and nobody may see another's. A client that may have lost its own can be refused it.
 func TestDefinitionsComeAndGoUnderLoad(t *testing.T) {
 	t.Parallel()
 	const mark = "set_config('app.passing', current_setting('application_name'), false)"
@@ -139,13 +139,17 @@ func TestDefinitionsComeAndGoUnderLoad(t *testing.T) {
 					own := fmt.Sprint("client", i)
 					client := s.proxied.With("application_name", own).Dial(t)
 					clients.Go(func() {
-						for !done.Load() && !t.Failed() {
+						for refused := false; !done.Load() && !t.Failed(); {
 							if client.Query(c.use).Failed() {
 								continue
 							}
 							uses.Add(1)
 							replies := client.Query("SELECT coalesce(nullif(current_setting('app.passing', true), ''), '" + own + "')")
-							if !slices.Equal(replies.Rows(), []string{own}) {
+							if replies.Code() == "55000" && !refused { // the name is new to the node only once
+								client.Close()
+								client, refused = s.proxied.With("application_name", own).Dial(t), true
+								uses.Add(-1)
+							} else if !slices.Equal(replies.Rows(), []string{own}) {
 								t.Errorf("%s got:\n%v", own, replies)
 							}
 						}
