@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"container/list"
 	"errors"
 	"net"
 	"sync/atomic"
@@ -42,10 +43,11 @@ type Account struct {
 	tenant      *tenant // in share
 	held, wants int
 	turn        chan struct{} // closed to end a wait
+	lane        *lane
+	inLane      *list.Element
 	table       table
 	strikes     int
 	checks      int // that have found it holding
-	hurried     bool
 	closed      bool
 }
 
@@ -94,8 +96,10 @@ func (a *Account) HoldUnless(cancelled <-chan struct{}, n int) error {
 func (a *Account) Hurry() {
 	a.budget.mu.Lock()
 	defer a.budget.mu.Unlock()
-	if a.hurried = a.turn != nil; a.hurried {
-		a.share.serve()
+	if s := a.share; a.lane != nil {
+		s.unline(a)
+		s.line(a, true)
+		s.serve(a.route(true))
 	}
 }
 
@@ -116,7 +120,7 @@ func (a *Account) ask(n int, mode Mode, target string) <-chan struct{} {
 		return nil
 	}
 	a.share.enqueue(a)
-	a.share.serve()
+	a.share.serve(a.route(false))
 	b.watchStalls()
 	return a.turn
 }

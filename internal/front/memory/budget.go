@@ -34,8 +34,8 @@ const (
 
 // Budget is a node's room for large messages. It is safe for concurrent use.
 //
-// Tenants take turns, and each one's accounts go in order of arrival. No wait
-// lasts for ever, because everyone who holds memory can go on:
+// Tenants take turns, and so do each one's tables, whose messages go in order of
+// arrival. No wait lasts for ever, because everyone who holds memory can go on:
 //   - A holder that needs more goes first, and one such at a time may overdraw.
 //   - A client on whom holders may be waiting waits only briefly; see Overdraw.
 //   - A holder whose client has stalled is disconnected.

@@ -107,6 +107,24 @@ func TestTenantWhoseRowsAreStuckLeavesRoomForOthers(t *testing.T) {
 	})
 }
 
+func TestBacklogOfOneTableKeepsAnotherWaitingForTwoTurnsAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBudget()
+		var backlog []*client
+		for range 100 {
+			c := openAs(t, b, Wait, "app")
+			c.request(mib)
+			backlog = append(backlog, c)
+		}
+		other := openAs(t, b, Wait, "app")
+		other.table = "other"
+		turn := other.request(mib)
+		backlog[0].Close()
+		backlog[1].Close()
+		turn.want(t, true, "another table's")
+	})
+}
+
 func TestHoldersThatAllNeedMoreTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBudget()
@@ -232,7 +250,7 @@ func TestReadersOfMixedSizesAllFinishWithinTheBound(t *testing.T) {
 			})
 		}
 		clients.Wait()
-		if used := b.used(); used != 0 || len(b.large.tenants)+len(b.large.turns) > 0 {
+		if used := b.used(); used != 0 || len(b.large.tenants)+b.large.turns.Len() > 0 {
 			t.Errorf("idle readers hold %d bytes, and these are left: %+v", used, b.large)
 		}
 	})

@@ -2,15 +2,9 @@
 on one mutex: the backlog hardly moves for many seconds after the lock has gone, and large rows for other tables wait for seconds too.
 
 With a steady load of 3,000 such rows a second from 15,000 clients, a lock of 4 s was followed by 11 s at 10 to 550 rows/s, on an idle
-server that then took 9,000 a second. Another table's rows waited for 7 s. A profile had 90% of the node's time in serveBypass.
+server that then took 9,000 a second. Another table's rows waited for 7 s.
 
-Who meets it: anyone with thousands of clients whose rows or statements exceed 32 KiB, at any lock or stall of over two seconds.
 Control: the same clients and lock, with rows of 31 KB, which need no message memory.
-Cause: front/memory/bypass.go, serveBypass. Once a holder has been seen at two checks, share.stuck is not empty, and every ask and every
-  release (share.serve) copies the whole queue and makes up to four map look-ups for each waiter, under Budget.mu. That is quadratic in the
-  backlog. Holders need the same mutex to give their room back, and queue for it behind the arrivals, so they count as stuck again.
-Fix to consider: keep waiters in a queue for each table, and running sums for the bypass, so that a pass looks only at the heads of tables
-  that are not stuck. No step under Budget.mu should walk all waiters (see also share.without).
 Found by a model testing at the limits.
 """
 
