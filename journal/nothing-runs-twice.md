@@ -39,3 +39,20 @@ What remains: a change that commits while the convoy runs gives 40001. A read th
 
 **Its cost.** Beside a temporary table every 20 ms, convoys also verify their definitions again for each. 48 clients then made 17,600 and 14,900 reads in 6 s, against 21,800 and 28,300 before, in two alternating runs on a crowded machine. Over 99% still merged.
 Without DDL, the server's CPU for reads by key, an API and an ORM stayed within that machine's noise.
+
+## Flushes
+
+A flush checks its tables ahead of its rows and behind them. A row that waited for another lock in between ran what that lock's holder had put there, and was sent again.
+
+| Option | Verdict |
+|---|---|
+| Lock all that a row may reach, and give the rows to their sessions if that fails | A `CLUSTER` of one old partition would end a table's merging. Thousands of partitions do not fit the lock table, and a function has no lock |
+| Refuse each row whose check fails behind it | 40001 for every partition that is added under load |
+| **Both, each where it is cheap** | Chosen |
+
+- **The locks.** One prepared `EXPLAIN WITH a AS (DELETE FROM ONLY ..), .. SELECT` is bound and never run. That takes the locks without a plan, a policy or a right on the tables, and in no further round trip.
+  It has the 32 newest partitions of each table, and a flush has 256 such locks at most. If one cannot be had, the table's flushes go without for a second, and wait 2 ms for any lock.
+  A patient flush checks each table ahead of its first row, in the order that the client's own statements would lock them. It waits 400 ms for the further locks, tries its row without them, and so on.
+- **The proof.** After a rollback behind rows, a table with code or partitions is verified, which costs that rollback a round trip. If it has changed, the statement is proved anew, as a convoy's read is. Unless a rollback undoes all that it can do, its rows get 40001.
+
+What remains: if the backend is lost before that verification, the rows are sent again unproved. Refusing them would fail every table with a trigger at each failover.

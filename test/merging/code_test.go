@@ -10,25 +10,26 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-// The first row has run the old function when it waits for the log. The others then run the new one.
+// The first row has run the old function when it waits for a key of the log. The others then run the new one, whose lock no rollback frees.
 func TestFunctionReplacedInsideAFlushCommitsNothingAndLeavesNothing(t *testing.T) {
 	const function = "CREATE OR REPLACE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN NULL; END$$;"
-	schema := "CREATE TABLE t (k int); CREATE TABLE log (k int, id bigint);" + fmt.Sprintf(function, "INSERT INTO log VALUES (NEW.k)") +
+	schema := "CREATE TABLE t (k int); CREATE TABLE log (k int UNIQUE, id bigint); CREATE TABLE later (k int);" +
+		fmt.Sprintf(function, "INSERT INTO log VALUES (NEW.k); INSERT INTO later VALUES (1)") +
 		"CREATE TRIGGER f AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()"
 	eachStage(t, []string{schema, "CREATE SEQUENCE runs MAXVALUE 99"}, func(t *testing.T, s *stage) {
 		row := numbered("INSERT INTO t VALUES ($1)")
 		s.crowd(s.proxied(), 1).warm(row)
 		s.admin("DELETE FROM log")
-		s.admin("BEGIN; LOCK log IN SHARE MODE")
+		s.admin("BEGIN; INSERT INTO log VALUES (1)")
 		clients := s.gather(s.proxied(), row(1), row(2), row(3))
 		harness.Eventually(t, "the flush to wait", func() bool { return s.flushWaiters() > 0 })
 		s.admin(fmt.Sprintf(function, `INSERT INTO log VALUES (NEW.k, txid_current());
-			PERFORM pg_advisory_lock(nextval('runs')) WHERE current_setting('application_name') = 'pgcarpool flush'`) + "COMMIT")
+			PERFORM pg_advisory_lock(nextval('runs')) WHERE current_setting('application_name') = 'pgcarpool flush'`) + "DELETE FROM log; COMMIT")
 		for _, client := range clients {
-			expect(t, client, "")
+			expect(t, client, "40001")
 		}
-		if got := s.admin("SELECT concat_ws(' ', count(*), count(DISTINCT id), (SELECT is_called FROM runs)) FROM log")[0]; got != "3 3 t" {
-			t.Errorf("want three rows of three transactions, after a flush has run the new function; got %s", got)
+		if got := s.admin("SELECT concat_ws(' ', count(*), (SELECT last_value FROM runs)) FROM log")[0]; got != "0 2" {
+			t.Errorf("want no row, after a flush has run the new function for two; got %s", got)
 		}
 		harness.Eventually(t, "the flush's locks to go", func() bool {
 			// Locks with two keys are the node's own: among many nodes, a flush backend keeps one.

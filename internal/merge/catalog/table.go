@@ -68,6 +68,8 @@ const castsSQL = `ARRAY(SELECT xmin FROM pg_catalog.pg_cast WHERE oid OPERATOR(p
 type Table struct {
 	reading *reading // keeps them shared
 
+	alsoWritten, alsoRead []string // see Reach
+
 	Fingerprint Fingerprint `json:"-"`
 	Substance   Fingerprint `json:"-"` // of all but the catalog rows' part of the Version
 	Version     string      // what ReadVersion gives for as long as these facts hold
@@ -93,6 +95,8 @@ type Table struct {
 	RunsQueries    bool           // the role may call query_to_xml, which hardened databases withhold
 	ColumnGrants   bool           // some role has rights on single columns
 	Members        []uint32       // the table and its partitions
+	Nameable       bool           // the role may name it
+	PartitionsSQL  []string       // the newest few of those that the role may name
 	Related        []uint32       // its sequences, the tables that it is a partition of, and the parents of its foreign keys with their partitions
 	PolicyRoles    []Role         // that its policies name, if they apply
 	Written        []sqltext.Name `json:"-"` // the tables that a statement's functions write; see Prove
@@ -273,3 +277,21 @@ func (t *Table) SameDefaults() string {
 
 // Relations lists every relation whose change could change the table's facts.
 func (t *Table) Relations() []uint32 { return slices.Concat(t.Members, t.Related) }
+
+// Reach names, in SQL, the other tables that a statement on t may write and read, as far as the role may name them.
+func (t *Table) Reach() (written, read []string) {
+	return slices.Concat(t.PartitionsSQL, t.alsoWritten), t.alsoRead
+}
+
+// addReach takes a table that a statement's functions or look-ups use.
+func (t *Table) addReach(other *Table, written bool) {
+	var own []string
+	if other.Nameable {
+		own = []string{sqltext.Name{Schema: other.Schema, Name: other.Name}.String()}
+	}
+	if written {
+		t.alsoWritten = slices.Concat(t.alsoWritten, own, other.PartitionsSQL)
+	} else {
+		t.alsoRead = slices.Concat(t.alsoRead, own)
+	}
+}

@@ -223,6 +223,10 @@ SELECT pg_catalog.json_build_object(
     SELECT FROM partition_keys WHERE partstrat <> 'r'
       OR (SELECT opcintype FROM pg_catalog.pg_opclass WHERE oid = partclass[0]) <> ALL ('{date,timestamp,timestamptz}'::regtype[]::oid[])),
   'members', (SELECT oids::int8[] FROM members),
+  'nameable', pg_catalog.has_schema_privilege(t.relnamespace, 'USAGE'),
+  'partitionsSQL', ARRAY(
+    SELECT pg_catalog.format('%s.%I', relnamespace::regnamespace, relname) FROM pg_catalog.pg_class
+    WHERE oid = ANY ((SELECT oids FROM members)::oid[]) AND oid <> t.oid AND pg_catalog.has_schema_privilege(relnamespace, 'USAGE') ORDER BY oid::int8 DESC LIMIT 32),
   'related', (SELECT oids::int8[] FROM related),
   'obstacles', ARRAY(SELECT text FROM obstacles WHERE text IS NOT NULL ORDER BY 1),
   'triggers', ARRAY(

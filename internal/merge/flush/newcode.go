@@ -1,10 +1,23 @@
 package flush
 
-import "github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/merge/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+)
 
 // noteRun takes a step that may have run its tables' code, whether their plans know of any or not.
 func (p *program) noteRun(s *step) {
-	if s.role != forRows && s.role != forGuard || p.noted {
+	if s.role != forRows && s.role != forGuard {
+		return
+	}
+	if p.ranRows = max(p.ranRows, s.end); s.role == forGuard || s.end == 0 { // the rows may yet be reordered, or have no places
+		p.ranRows = math.MaxInt
+	}
+	if p.noted {
 		return
 	}
 	for _, t := range p.tables {
@@ -24,4 +37,33 @@ func (b *Backend) mayHaveNewCode(t *Table) bool {
 	}
 	tame, err := b.Evaluate(now.NewCallsAreTame(t.facts))
 	return err != nil || tame != "t"
+}
+
+// isExposed reports whether a migration can well give its rows new code without its own lock.
+func (t *Table) isExposed() bool { return t.runsCode || t.facts.Partitioned }
+
+// markRunOnce follows a transaction that has run rows and stored none. If their table has changed, they may have run new code all the
+// same: a function has no lock, and not every reach is locked. They then run again only if a rollback undoes all that they can do now.
+func (b *Backend) markRunOnce(now time.Duration, rows ...*Row) {
+	var tables []*Table
+	for _, r := range rows {
+		t := r.table()
+		if _, ran := b.ran.unchecked[t]; ran && !slices.Contains(tables, t) {
+			tables = append(tables, t)
+		}
+	}
+	if tables == nil || b.lost {
+		return
+	}
+	tables = slices.DeleteFunc(b.changedAmong(tables, now), func(t *Table) bool { return !t.runsCode && !b.mayHaveNewCode(t) })
+	undone := map[*Form]bool{}
+	for _, r := range rows {
+		if !slices.Contains(tables, r.table()) {
+			continue
+		}
+		if _, proved := undone[r.Form]; !proved {
+			undone[r.Form] = catalog.EndsWithRollback(b, r.Form.own.SQL, r.Form.own.Params, sqltext.DialectOf(b.Param))
+		}
+		r.head().RunsOnce = r.head().RunsOnce || !undone[r.Form]
+	}
 }

@@ -17,6 +17,8 @@ type Waiter struct {
 	TransactionTimeout string
 	// StopCancels keeps the client's cancel from the backend from now on, and reports whether it has come.
 	StopCancels func() (cancelled bool)
+
+	skipsLocks bool // see reach.go
 }
 
 // FlushPatiently runs such a job.
@@ -25,21 +27,41 @@ func (b *Backend) FlushPatiently(job *Job, w Waiter) Result {
 	defer func() { b.patience, b.patient = usual, nil }()
 	b.patience, b.patient = Patience{Lock: w.LockTimeout, Statement: w.StatementTimeout}, &w
 	job.LockWait, job.Careful = w.LockTimeout, true
+	began := time.Now()
+	try := func(skipsLocks bool, lockWait time.Duration) Result {
+		if w.skipsLocks, job.LockWait = skipsLocks, lockWait; w.StatementTimeout > 0 {
+			b.patience.Statement = max(time.Millisecond, w.StatementTimeout-time.Since(began)+time.Millisecond)
+		}
+		return b.Flush(job)
+	}
 	result := b.Flush(job)
+	for result.missedReach && !b.lost && !wire.HasCode(result.Err, wire.CodeCancelled) {
+		if !isLockFailure(result.Err) { // they cannot be had at all
+			result = try(true, w.LockTimeout)
+		} else if result = try(true, unlockedWait); isLockFailure(result.Err) && !job.Rows[0].RunsOnce && (w.LockTimeout == 0 || time.Since(began) < w.LockTimeout) {
+			result = try(false, w.LockTimeout)
+		}
+	}
 	result.OutlastedClient = w.TransactionTimeout != "" && result.End == batch.RolledBack && wire.HasCode(result.Err, codeTransactionTimeout)
 	return result
 }
 
+func isLockFailure(err error) bool {
+	e, refused := wire.Refusal(err)
+	return refused && isLockWait(e)
+}
+
+func millisecondsOrNone(d time.Duration) []byte {
+	if d == 0 {
+		return []byte("0")
+	}
+	return milliseconds(d)
+}
+
 // allowWaits gives a patient transaction its client's limits.
 func (p *program) allowWaits() {
-	limit := func(d time.Duration) []byte {
-		if d == 0 {
-			return []byte("0")
-		}
-		return milliseconds(d)
-	}
-	p.set("lock_timeout", limit(p.backend.patience.Lock))
-	p.set("statement_timeout", limit(p.backend.patience.Statement))
+	p.set("lock_timeout", millisecondsOrNone(p.backend.patience.Lock))
+	p.set("statement_timeout", millisecondsOrNone(p.backend.patience.Statement))
 	if limit := p.backend.patient.TransactionTimeout; limit != "" {
 		p.set("transaction_timeout", []byte(limit))
 	}

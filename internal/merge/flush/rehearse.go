@@ -34,7 +34,7 @@ func (b *Backend) Rehearse(rows []*Row, lockWait, now time.Duration) []Verdict {
 		if i > 0 {
 			p.readAnyDraws(rows[i-1])
 		}
-		p.alone(r, lockWait)
+		p.alone(r, lockWait, now)
 		p.call(&rollBack)
 		p.sync()
 	}
@@ -50,6 +50,9 @@ func (b *Backend) Rehearse(rows []*Row, lockWait, now time.Duration) []Verdict {
 		}
 		verdicts[i] = b.verdict(r, ends[i], after)
 		verdicts[i].End = batch.RolledBack
+	}
+	if p.ranRows > 0 {
+		b.markRunOnce(now, rows...)
 	}
 	return verdicts
 }

@@ -144,6 +144,9 @@ func (b *Backend) Follow(job *Job) []Followed {
 	if whole {
 		b.checked(lead.table)
 		b.lead.table = lead.table
+	} else if p.ranRows > 0 {
+		b.ran.unchecked[lead.table] = struct{}{}
+		b.markRunOnce(job.Now, rows...)
 	}
 	return results
 }

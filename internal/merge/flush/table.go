@@ -45,22 +45,24 @@ type Table struct {
 	facts                       *catalog.Table
 	check                       Statement
 	databaseCheck               string // the part of it that is the same for all tables
+	reach                       reach
 	lookable                    *lookable
 	checkedReport               string // report with that part
 	condition                   string // see Identity
 	locksSQL                    string // its Parse, which is all that it gets, takes the locks of a client's
 	runsCode, lasting, notifies bool
 
-	studied       atomic.Uint64 // see NoteStudy
-	retired       atomic.Bool
-	epoch         atomic.Uint64 // rises when a stamp fails, so that the other backends renew theirs without failing
-	verified      atomic.Int64  // when the latest check that passed began
-	confirmed     atomic.Int64  // the same as a moment, and zero before the first
-	ownChecksTill atomic.Int64  // a moment
-	warned        atomic.Int64  // see warnOthers
-	largeTill     atomic.Int64  // soon after its last large flush
-	shunTill      atomic.Int64  // a sequence has been found locked, which its functions may not need
-	crowded       atomic.Int32  // see crowdedFlushes
+	studied        atomic.Uint64 // see NoteStudy
+	retired        atomic.Bool
+	epoch          atomic.Uint64 // rises when a stamp fails, so that the other backends renew theirs without failing
+	verified       atomic.Int64  // when the latest check that passed began
+	confirmed      atomic.Int64  // the same as a moment, and zero before the first
+	ownChecksTill  atomic.Int64  // a moment
+	warned         atomic.Int64  // see warnOthers
+	largeTill      atomic.Int64  // soon after its last large flush
+	shunTill       atomic.Int64  // a sequence has been found locked, which its functions may not need
+	skipsLocksTill atomic.Int64  // see reach.go
+	crowded        atomic.Int32  // see crowdedFlushes
 }
 
 // Identity is all that must stay the same for plans on a table to hold.
@@ -107,7 +109,7 @@ func (t *Table) Weight() int { return t.facts.Weight() + len(t.check.SQL) + 2*le
 // NewTable returns the Table for facts that were read at the given time.
 func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 	t := &Table{facts: facts, runsCode: id.RunsCode, lasting: id.Lasting, notifies: id.Notifies, condition: cmp.Or(id.Condition, "true")}
-	t.lookable = newLookable(id, facts)
+	t.lookable, t.reach = newLookable(id, facts), newReach(t)
 	t.verified.Store(int64(read))
 	// Each search_path gets its own statement, which the server would otherwise plan again at each change of it.
 	database := fmt.Sprintf("%s -- %x", failUnless(facts.SameCasts()+" AND "+facts.SameDecoding()+" AND "+facts.SameDefaults(), whyChecked), xxhash.Sum64String(facts.Context()))

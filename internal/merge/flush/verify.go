@@ -2,6 +2,7 @@ package flush
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -21,6 +22,22 @@ func (b *Backend) Verify(t *Table, now time.Duration) error {
 		return failure.err
 	}
 	return nil
+}
+
+// changedAmong returns those of some tables whose facts are shown not to hold.
+func (b *Backend) changedAmong(tables []*Table, now time.Duration) (changed []*Table) {
+	doubted, _ := b.Doubted(tables, now) // it fails only if b is lost
+	for _, t := range doubted {
+		if !b.lost && errors.Is(b.Verify(t, now), ErrStale) {
+			changed = append(changed, t)
+		}
+	}
+	for _, t := range tables {
+		if !b.lost && !slices.Contains(doubted, t) {
+			b.checked(t)
+		}
+	}
+	return changed
 }
 
 // Confirm is Verify for a description. It waits, as long as a flush would, for the locks that a client's Parse would take.

@@ -1,9 +1,7 @@
 """Upserts that keep their time of arrival wait for a migration, however long it takes. It adds a trigger that logs by dblink, to a partition or to the second table of a unit.
 Each row is logged once too often: it is stored once and logged twice, or it is logged and gets 40001, "the write was not run".
-The released program has this too: the fix covers only the table that the first statement names.
 
 Control: the migration has committed before the writes are sent.
-Cause: a patient flush locks only its first row's table before checkAhead, and no partition. The check passes, the row waits with no limit, fires the trigger, and is sent again.
 Found by a model testing the check ahead of a flush's rows.
 """
 

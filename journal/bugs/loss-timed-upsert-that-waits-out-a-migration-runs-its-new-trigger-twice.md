@@ -1,0 +1,13 @@
+# A timed upsert that waited out a migration ran its new trigger twice
+
+Case: loss-timed-upsert-that-waits-out-a-migration-runs-its-new-trigger-twice
+
+Found by a model testing the check ahead of a flush's rows. 0.4.0 has it too.
+
+**How it showed.** Upserts with their time of arrival waited for a migration on a partition, or on a unit's second table. Its new trigger logged each once too often.
+
+**Cause.** A patient flush locked only its first table ahead of its check, and then waited without a limit.
+
+**Fix.** It locks and checks each table, with its partitions, ahead of that table's first row. See [the design](../nothing-runs-twice.md#flushes).
+
+**Test.** `TestPatientRowThatWaitsOutAMigrationRunsItsCodeOnce`. The case is among the timed ones: a commit within one of a row's tries of 2 ms gives 40001, which it counts as a bug.
