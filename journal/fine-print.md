@@ -203,7 +203,7 @@ Outside a transaction, a node answers these itself:
 | Libraries, such as PL/pgSQL or pgvector, once it has used a function, type or foreign table of theirs | So their settings exist. They may without that too, as if preloaded |
 | Prepared statements, of the protocol or of `PREPARE` | A backend keeps up to `max-backend-statements` copies, which clients share. After DDL that changes the result, they fail with 0A000, as on one backend |
 | `lastval()`, `currval()` | They give the client's own value, with a few limits |
-| `LISTEN` | A role's listeners share one backend. Each of a listener's requests, but for a merged write, first waits for it, so listen on a connection of its own. A client may have 10,000 channels. What waits for a slow listener goes to unnamed files in the state folder, up to 8 GiB or half of its free space, and then to 256 MiB of memory. Past that, the one that is furthest behind loses its notifications. So does one that gets over 32 MiB within a request that adds a channel to those it has. If notifications are lost, the session ends with an error that says so |
+| `LISTEN` | A role's listeners share one backend. Each of a listener's requests, but for a merged write, first waits for it, so listen on a connection of its own. A client may have 10,000 channels. What waits for a slow listener goes to unnamed files in the state folder, up to 8 GiB or half of its free space, and then to 256 MiB of memory. Past that, the one that is furthest behind loses its notifications. What comes within a request that adds a channel has a file of its own, with the same bound on disk and 32 MiB of memory. If notifications are lost, the session ends with an error that says so |
 
 Backends log in with their clients' startup parameters and `options`, apart from `application_name`, so that `RESET` returns to them.
 When the sets of parameters are short of backends, the node *lends* a client another, and gives that its zone, styles, path, timeouts and custom settings.

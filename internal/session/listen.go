@@ -109,12 +109,12 @@ func (s *session) settleChannels() error {
 	case err == nil && (s.listensAlone() || b.Lent == nil && s.hubIsShutOut(listed)):
 		s.keepChannels(listed)
 	case err == nil:
-		h := listen.Handover{Backend: b, Client: &s.listener, Pending: &s.out, Listen: s.listenForGood, Pin: s.pinUnmarked}
+		h := listen.Handover{Backend: b, Client: &s.listener, Pending: &s.out, Flush: s.Flush, Listen: s.listenForGood, Pin: s.pinUnmarked}
 		err = h.Adopt(s.ctx, listed)
 	case b.Lent == nil:
 		return err // it may be tried again, since the hub delivers nothing meanwhile
 	}
-	if b.Channels = (listen.Channels{}); err != nil { // the client may have missed notifications
+	if b.Forget(); err != nil { // the client may have missed notifications
 		return sqlerr.From(err).WithSeverity("FATAL")
 	}
 	return nil
@@ -142,7 +142,7 @@ func (s *session) pinUnmarked() bool {
 // receiveNotification takes one from the backend. Where the hub has none for the client, they need not pile up behind a reply that is held back.
 func (s *session) receiveNotification(body []byte) (err error) {
 	b := &s.link.Listening
-	if b.Receive(body); b.Lent == nil && len(b.Received) > output.MaxWhole {
+	if b.Receive(&s.listener, body); b.Lent == nil && b.Received() > output.MaxWhole {
 		var earlier []byte
 		earlier, s.out = listen.Sift(s.out)
 		s.link.Work.Flight.Noticed = 0

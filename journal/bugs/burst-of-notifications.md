@@ -20,4 +20,4 @@ The same mistake was in the lease: a listener's own backend sends all that came 
 
 **Tests:** `loss-burst-of-notifications-ends-a-slow-listener-beside-a-quick-one`, `loss-burst-of-notifications-ends-a-listener-in-a-transaction`, and `TestSpooledNotificationsAreThoseOfAPlainQueue`, which is seeded.
 
-**Open** (`loss-burst-on-a-new-channel-ends-its-listener`)**:** Over 32 MiB within a request that adds a channel to those that a client has. Only its backend has those, already in the client's encoding, and they must be merged with the hub's. Left to try: a file for that stream too. It was not built, as a second spool for a rare case.
+A burst within a request that adds a channel has [its own entry](loss-burst-on-a-new-channel-ends-its-listener.md).

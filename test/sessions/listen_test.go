@@ -148,10 +148,14 @@ func TestListenersOfADatabaseInAnotherEncoding(t *testing.T) {
 	})
 }
 
-// The backend sends all that was committed during a transaction at its end, which the node must not keep without bound.
+// The backend sends all that was committed during a transaction at its end, which a node without a disk must not keep without bound.
 func TestListenerIsToldWhenItsOwnBackendSendsTooMany(t *testing.T) {
 	eachQuietStage(t, nil, func(t *testing.T, s *stage) {
-		c := s.proxied.Dial(t)
+		diskless := harness.NewProxy(t, s.behind.URL())
+		diskless.Env = []string{"XDG_STATE_HOME=/dev/null"}
+		diskless.Start(t)
+		diskless.AwaitReady(t)
+		c := s.behind.Via(diskless.Addr).Dial(t)
 		c.MustQuery(t, "LISTEN first")
 		c.MustQuery(t, "BEGIN; LISTEN news; COMMIT; BEGIN; SELECT 2") // an empty block would not keep its backend
 		s.behind.Exec(t, "SELECT count(pg_notify('news', lpad(n::text, 7900))) FROM generate_series(1, 4500) n")

@@ -43,7 +43,7 @@ func (b *Backend) noteUnmarked() {
 func (b *Backend) EndTransaction(settled bool) {
 	b.noteUnmarked()
 	if b.hasMark = false; settled {
-		b.Channels = Channels{}
+		b.Forget()
 	}
 }
 
@@ -104,10 +104,12 @@ func (b *Backend) List() ([]string, error) {
 	return slices.Concat(rows...), err
 }
 
-// TakeReceived returns the backend's notifications so far, as the client is to see them.
+// Receive takes the body of a NotificationResponse.
+func (b *Backend) Receive(c *Client, body []byte) { b.receive(body, b.Line.Conn.PID, c.PID) }
+
+// TakeReceived returns the notifications so far of a backend that was lent no channels, as the client is to see them.
 func (b *Backend) TakeReceived(c *Client) (own []byte) {
-	own, b.Received = b.Received, nil
-	replaceSender(own, b.Line.Conn.PID, c.PID)
+	own, b.received.last = b.received.last, nil
 	c.showSenders(own)
 	return own
 }

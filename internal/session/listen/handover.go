@@ -2,7 +2,6 @@ package listen
 
 import (
 	"context"
-	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/session/notify"
@@ -17,7 +16,8 @@ import (
 type Handover struct {
 	*Backend
 	Client  *Client
-	Pending *[]byte // the client's replies
+	Pending *[]byte      // the client's replies
+	Flush   func() error // empties that
 
 	Listen func(channels []string) error // on the hub
 	Pin    func() bool                   // keeps the backend with the client, if there is room
@@ -89,7 +89,7 @@ func (h *Handover) byMark(ctx context.Context, channels []string, kept map[strin
 		return err
 	}
 	if err = c.SyncTo(ctx, mark, kept); err == nil && !h.allOn(kept) {
-		err = h.deliverReceived(ctx)
+		err = h.deliverReceived(ctx, kept)
 	}
 	if err == nil {
 		h.Unmarked, h.hasMark = false, true
@@ -109,20 +109,25 @@ func (h *Handover) sendMark(mark, lockTimeout string) error {
 }
 
 // deliverReceived gives the client its backend's notifications, behind those that are due and that the backend has not had.
-func (h *Handover) deliverReceived(ctx context.Context) (err error) {
-	c, conn := h.Client, h.Line.Conn
-	var shared []byte
-	for err == nil && c.Due() && len(shared) <= maxReceived {
-		shared, err = c.Take(ctx, shared, conn.Param("client_encoding"))
+func (h *Handover) deliverReceived(ctx context.Context, kept map[string]bool) (err error) {
+	c := h.Client
+	var shared stream
+	defer shared.free()
+	for err == nil && c.Due() && !shared.overflowed() {
+		shared.last, err = c.Take(ctx, shared.last, h.Line.Conn.Param("client_encoding"))
+		shared.spill(pieceSize)
 	}
 	if err != nil {
 		return err
-	} else if h.overflowed() || c.Due() {
+	} else if h.received.overflowed() || c.Due() {
 		return notify.Overflow()
 	}
-	had := len(*h.Pending)
-	replaceSender(h.Received, conn.PID, c.PID)
-	*h.Pending = slices.Concat(*h.Pending, without(shared, h.Received), h.Received)
-	c.showSenders((*h.Pending)[had:])
-	return nil
+	return join(&shared, &h.received, kept, func(n notification) error {
+		had := len(*h.Pending)
+		*h.Pending = append(*h.Pending, n...)
+		if c.showSenders((*h.Pending)[had:]); len(*h.Pending) < pieceSize {
+			return nil
+		}
+		return h.Flush()
+	})
 }

@@ -18,6 +18,8 @@ func channelOf(body []byte) string {
 	return string(name)
 }
 
+func (n notification) channel() string { return channelOf(n[wire.HeaderLen:]) }
+
 func (n notification) isFrom(pid uint32) bool {
 	return len(n) >= wire.HeaderLen+pidSize && binary.BigEndian.Uint32(n[wire.HeaderLen:]) == pid
 }
@@ -53,22 +55,4 @@ func Sift(messages []byte) (stream, others []byte) {
 		}
 	}
 	return stream, others
-}
-
-// without returns a stream less the notifications of another that ends at the same place.
-func without(stream, other []byte) []byte {
-	surplus := map[string]int{}
-	for n := range notifications(stream) {
-		surplus[string(n)]++
-	}
-	for n := range notifications(other) {
-		surplus[string(n)]--
-	}
-	var rest []byte
-	for n := range notifications(stream) {
-		if surplus[string(n)]--; surplus[string(n)] >= 0 {
-			rest = append(rest, n...)
-		}
-	}
-	return rest
 }

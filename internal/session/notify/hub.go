@@ -143,6 +143,11 @@ func Overflow() *wire.Error {
 	return missed("53200", "too many were waiting for this client to read them or to end its transaction")
 }
 
+// Unreadable is the error of a client whose notifications were on a disk that has failed.
+func Unreadable() *wire.Error {
+	return missed("58030", "they could not be read back from the node's disk")
+}
+
 func missed(code, why string) *wire.Error {
 	err := wire.Fatalf(code, "pgcarpool: notifications were lost because %s", why)
 	err.Hint = "Connect and LISTEN again, then read the current state."

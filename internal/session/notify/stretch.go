@@ -74,7 +74,7 @@ func (s *Subscriber) unpack() {
 	}
 	switch st.from {
 	case from:
-		s.lose("disk", missed("58030", "they could not be read back from the node's disk"))
+		s.lose("disk", Unreadable())
 		s.dropAll()
 		return
 	case st.to:
