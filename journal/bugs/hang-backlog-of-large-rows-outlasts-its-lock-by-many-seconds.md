@@ -18,3 +18,10 @@ That alone left the bystander waiting 1.4 s, since it stood behind its login's w
 **Cost.** With over 16 lanes that all wait for room in the bypass, one that could go may wait for the next check.
 
 **Tests.** `TestStepsCostNoMoreBehindABacklog`, `TestBypassKeepsMovingAmongManyStuckLogins` and `TestBacklogOfOneTableKeepsAnotherWaitingForTwoTurnsAtMost`. The case judges by time, so it is in `timed/`.
+
+## The same mistake elsewhere
+
+Profiles had 15,000 clients wait behind a lock or a pause, with reads, transactions, inserts, updates, or a form each. With one role the pool, the gate and the convoys' lanes showed nothing that grows with the backlog.
+With 300 roles the ledger took 5.2 s of a profile of 6 s, under the pool's lock: for each of a hundred queues, each dispatch asked every idle backend whether it guards. It now asks only where that decides, and takes 1.0 s.
+Two walks were found by reading, and ended: each login's `Divert` went through requests that cannot be diverted, and a request whose dial had failed passed its whole queue from the back.
+`TestQueuesThatMustWaitAskNothingOfIdleBackends` and `TestLineKeepsItsOrderAndCountsThoseToDivert` cover these. A queue that empties still goes through the list of queues, which did not show.

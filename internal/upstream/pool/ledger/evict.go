@@ -24,9 +24,8 @@ func (l *Ledger) planScarce(r *Request, caps caps, free bool, now time.Time) mov
 		}
 	}
 	// On a busy node a witness is often the only idle backend, though another will be in a moment.
-	few := l.count(func(s *Slot) bool { return s.state == Idle && (s.guards() || s.witnesses()) }) <= l.budget.size/4
 	fits := func(s *Slot) bool {
-		return caps.frees(s) && (r.mayConvert(s) || l.mayLose(r, s)) && (!few || waited > stuckAfter || !s.witnesses()) && !q.leaves(s)
+		return caps.frees(s) && (r.mayConvert(s) || l.mayLose(r, s)) && (waited > stuckAfter || !s.witnesses() || !l.fewGuard()) && !q.leaves(s)
 	}
 	noOther := waited > stuckAfter && !slices.ContainsFunc(l.slots, func(s *Slot) bool { return s.state == Idle && fits(s) && !l.keepsForFlushes(s, q, now) })
 	hasHadTurn := l.hasHadTurn(r, now)
@@ -50,8 +49,15 @@ func (l *Ledger) planScarce(r *Request, caps caps, free bool, now time.Time) mov
 	// A use that has backends makes do without those that guard, while they are few. But they may sit in the places
 	// that the budget keeps for a queue without a lease.
 	kept := q.unserved() && own.coming == 0 && waited > stuckAfter
-	spared := func(s *Slot) bool { return few && !kept && (s.witnesses() || s.group != q.group && s.guards()) }
+	spared := func(s *Slot) bool {
+		return !kept && (s.witnesses() || s.group != q.group && s.guards()) && l.fewGuard()
+	}
 	return l.planMove(own, waited, func(s *Slot) bool { return mayTake(s) && !spared(s) }, now)
+}
+
+// fewGuard reports whether few idle backends guard or witness. A dispatch plans for a hundred queues, so ask only about one that does.
+func (l *Ledger) fewGuard() bool {
+	return l.count(func(s *Slot) bool { return s.state == Idle && (s.guards() || s.witnesses()) }) <= l.budget.size/4
 }
 
 // planMove takes a backend from another use for one that already has some.

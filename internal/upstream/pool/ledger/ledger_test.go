@@ -18,6 +18,7 @@ var start = time.Unix(1e9, 0)
 type clients struct {
 	count, startups int
 	atRisk, held    bool
+	asked           int // whether they are at risk
 }
 
 func (c *clients) Count() int                           { return c.count }
@@ -28,7 +29,7 @@ func (*clients) Defaults() *backend.Defaults            { return nil }
 func (*clients) ConnectionLimits() (role, database int) { return 0, 0 }
 func (c *clients) HasSecret() bool                      { return false }
 func (c *clients) Checked() bool                        { return false }
-func (c *clients) AtRisk() bool                         { return c.atRisk }
+func (c *clients) AtRisk() bool                         { c.asked++; return c.atRisk }
 func (c *clients) MayNeedOne(time.Time) bool            { return false }
 func (c *clients) Held(time.Time) bool                  { return c.held }
 func (*clients) AwaitChange(time.Time) bool             { return false }

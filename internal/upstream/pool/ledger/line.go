@@ -4,6 +4,7 @@ package ledger
 type line struct {
 	first, last *Request
 	length      int
+	lendable    int // of those
 }
 
 func (l *line) Len() int { return l.length }
@@ -11,6 +12,9 @@ func (l *line) Len() int { return l.length }
 // insert puts r behind all that it does not go before.
 func (l *line) insert(r *Request) {
 	ahead := l.last
+	if ahead != nil && r.before(l.first) { // as one whose dial has failed, which should not pass a backlog one by one
+		ahead = nil
+	}
 	for ahead != nil && r.before(ahead) {
 		ahead = ahead.ahead
 	}
@@ -25,7 +29,7 @@ func (l *line) insert(r *Request) {
 	} else {
 		r.behind.ahead = r
 	}
-	l.length++
+	l.length, l.lendable = l.length+1, l.lendable+one(r.Lendable)
 }
 
 func (l *line) remove(r *Request) {
@@ -40,5 +44,5 @@ func (l *line) remove(r *Request) {
 		r.behind.ahead = r.ahead
 	}
 	r.ahead, r.behind, r.queued = nil, nil, false
-	l.length--
+	l.length, l.lendable = l.length-1, l.lendable-one(r.Lendable)
 }

@@ -215,7 +215,7 @@ func (l *Ledger) refuseQueued(reason func(*queue) error) {
 
 func (l *Ledger) divert(g *Group) {
 	for _, q := range slices.Backward(l.queues) {
-		for r := q.head(); r != nil && q.group == g; {
+		for r := q.head(); q.group == g && q.requests.lendable > 0; {
 			next := r.behind
 			if r.Lendable {
 				l.refuse(r, ErrDiverted, Uncounted)

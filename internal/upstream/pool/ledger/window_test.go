@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -45,4 +47,48 @@ func TestLoginWithoutALeaseGoesBeforeAnothersCrowd(t *testing.T) {
 		}
 	}
 	c.expect(t, start.Add(time.Minute), c.asks(c.queue("other", "clerk", Session), start.Add(time.Second)), open)
+}
+
+// Each queue of the window is planned for at each dispatch, so what it does for each backend is done a hundred times.
+func TestQueuesThatMustWaitAskNothingOfIdleBackends(t *testing.T) {
+	const size = 64
+	c, later := newScene(size), start.Add(100*time.Millisecond)
+	for role := range size {
+		c.leases(c.queue("shop", "idle"+strconv.Itoa(role), Session), 1)
+	}
+	for _, s := range c.slots {
+		c.move(s, Idle)
+	}
+	for role := range 1000 {
+		c.asks(c.queue("shop", strconv.Itoa(role), Session), later.Add(time.Duration(role)))
+	}
+	slices.Reverse(c.window.queues) // so that each goes before the last
+	c.next(later)
+	for _, s := range c.slots {
+		if asked := clientsOf(s.group).asked; asked > windowOfClass {
+			t.Fatalf("one dispatch has asked %d times about a backend's clients", asked)
+		}
+	}
+}
+
+func TestLineKeepsItsOrderAndCountsThoseToDivert(t *testing.T) {
+	c, random := newScene(1), rand.New(rand.NewPCG(1, 0))
+	q := c.queue("shop", "web", Session)
+	var staying []*Request
+	for _, at := range random.Perm(1000) {
+		r := &Request{queue: q, arrived: start.Add(time.Duration(at)), Lendable: at%3 == 0}
+		if c.enqueue(r); !r.Lendable {
+			staying = append(staying, r)
+		}
+	}
+	if diverted := len(c.Step(Divert{Group: q.group}, start)); diverted != 1000-len(staying) || q.requests.lendable != 0 {
+		t.Fatalf("%d were diverted, and %d are left to be", diverted, q.requests.lendable)
+	}
+	slices.SortFunc(staying, func(a, b *Request) int { return a.arrived.Compare(b.arrived) })
+	for _, r := range staying {
+		if q.head() != r {
+			t.Fatalf("the one of %v is not first", r.arrived)
+		}
+		c.dequeue(r)
+	}
 }
