@@ -1,7 +1,6 @@
 package dock
 
 import (
-	"crypto/tls"
 	"io"
 	"net"
 	"sync"
@@ -11,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pgcarpool/pgcarpool/internal/prefetch"
 	"github.com/pgcarpool/pgcarpool/internal/socket"
 )
 
@@ -42,14 +40,9 @@ type Conn struct {
 	// While docked.
 	readable atomic.Bool
 	evicted  atomic.Bool
-	cold     atomic.Bool   // its last input came after a long silence
-	heard    time.Duration // when the dock last had an event of it
 	worker   Worker
 	unsent   []byte
-	tls      *tls.Conn     // over it, or nil
-	input    prefetch.Span // where that reads to
-	needs    prefetch.List // the worker's next call
-	left     chan any      // ends the stay, with the worker's panic if it had one
+	left     chan any // ends the stay, with the worker's panic if it had one
 }
 
 // Wrap takes tcp over.

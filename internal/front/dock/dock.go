@@ -10,8 +10,6 @@ import (
 	"fmt"
 	"sync"
 	"time"
-
-	"github.com/pgcarpool/pgcarpool/internal/prefetch"
 )
 
 // Dock watches the sockets of docked connections.
@@ -35,9 +33,6 @@ type Dock struct {
 
 // mostEvents is how many one look takes.
 const mostEvents = 256
-
-// coldAfter is the silence after which a client's memory is prefetched. That of a busier one is still in some cache, and would only cost time.
-const coldAfter = 15 * time.Millisecond
 
 // glanceEvery is the least time between two glances.
 const glanceEvery = 200 * time.Microsecond
@@ -93,19 +88,10 @@ func (d *Dock) watch() {
 func (d *Dock) hear(events []event, ready []*Conn) []*Conn {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	now := time.Since(d.began)
-	for _, e := range events {
-		if c := d.berths[e.fd]; c != nil {
-			prefetch.Load(prefetch.Of(&c.state), prefetch.Of(&c.heard))
-		}
-	}
 	for _, e := range events {
 		// An event may be left from a descriptor's last owner. That only costs the new one a look.
-		if c := d.berths[e.fd]; c != nil {
-			c.cold.Store(now-c.heard > coldAfter)
-			if c.heard = now; c.notice(e) {
-				ready = append(ready, c)
-			}
+		if c := d.berths[e.fd]; c != nil && c.notice(e) {
+			ready = append(ready, c)
 		}
 	}
 	return ready

@@ -16,17 +16,13 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/pgcarpool/pgcarpool/internal/prefetch"
 )
 
 type workerFunc func() bool
 
 func (f workerFunc) Work() bool { return f() }
 
-func (workerFunc) Footprint(*prefetch.List) bool { return true }
-
-func stay(c *Conn, work workerFunc) error { return c.Stay(work, c) }
+func stay(c *Conn, work workerFunc) error { return c.Stay(work) }
 
 func must(t *testing.T, err error) {
 	t.Helper()

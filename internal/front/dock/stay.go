@@ -1,17 +1,13 @@
 package dock
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"runtime/debug"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pgcarpool/pgcarpool/internal/prefetch"
 	"github.com/pgcarpool/pgcarpool/internal/socket"
 )
 
@@ -34,17 +30,14 @@ const (
 type Worker interface {
 	// Work must not block, and must read until ErrNoInput to hear of more input.
 	Work() (stays bool)
-	// Footprint follows a call that stays, and adds the memory that the next will use. It reports whether that will read, and not write.
-	Footprint(*prefetch.List) (reads bool)
 }
 
 // Stay docks c, and returns when it is no longer docked. Meanwhile Work is called, once at a time, at first
 // and after each input or Kick. The stay ends when that returns false, and also when the peer closes, reads too slowly or sends very much.
-// It clears c's deadlines. through is what the worker reads and writes: c, or TLS over that.
+// It clears c's deadlines.
 //
 // Where c cannot be docked, as when descriptors are short, Stay returns at once. Its error is that of a Write.
-func (c *Conn) Stay(w Worker, through net.Conn) error {
-	c.tls, _ = through.(*tls.Conn)
+func (c *Conn) Stay(w Worker) error {
 	if !c.enter(w) {
 		return nil
 	}
@@ -90,8 +83,6 @@ func (c *Conn) leave() {
 	c.dock.remove(c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.needs.Clear()
-	c.tls, c.input = nil, prefetch.Span{}
 	c.worker = nil // it is the whole session, and stopped timers and reused lists of rows may point to c long after that has ended
 	c.stream = os.NewFile(uintptr(c.fd), "client")
 	if c.io = socket.NewStream(c.stream); c.closed {
@@ -135,20 +126,10 @@ func (c *Conn) mark() int32 {
 	}
 }
 
-// serveAll serves connections whose turn it has. It loads the memory of a few at a time, so that their cache misses overlap.
+// serveAll serves connections whose turn it has.
 func serveAll(conns []*Conn) {
-	for few := range slices.Chunk(conns, shift) {
-		for _, c := range few {
-			if c.cold.Load() {
-				prefetch.Load(prefetch.Of(c))
-			}
-		}
-		for _, c := range few {
-			c.needs.Load()
-		}
-		for _, c := range few {
-			c.serve()
-		}
+	for _, c := range conns {
+		c.serve()
 	}
 }
 
@@ -167,28 +148,14 @@ func (c *Conn) serve() {
 		c.left <- fault
 	}()
 	for !stays && !c.evicted.Load() && c.worker.Work() && !c.evicted.Load() {
-		c.noteNeeds()
 		if stays = c.state.CompareAndSwap(working, resting); !stays {
 			c.state.Store(working)
 		}
 	}
 }
 
-func (c *Conn) noteNeeds() {
-	if c.needs.Clear(); !c.cold.Load() {
-		return
-	}
-	if c.worker.Footprint(&c.needs) && c.tls != nil {
-		c.needs.Add(c.input)
-	}
-	c.needs.Add(prefetch.Of(c.tls))
-}
-
 // readDocked asks the kernel only if there may be input: a read that does not fill p has taken all.
 func (c *Conn) readDocked(p []byte) (int, error) {
-	if c.tls != nil {
-		c.input = prefetch.Slice(p)
-	}
 	if len(p) > maxRead {
 		c.evicted.Store(true)
 	}

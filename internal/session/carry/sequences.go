@@ -6,7 +6,6 @@ import (
 	"strconv"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
-	"github.com/pgcarpool/pgcarpool/internal/prefetch"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 )
 
@@ -25,9 +24,6 @@ func (q *Sequences) Any() bool { return len(q.current) > 0 || q.HasLast() }
 
 // HasLast reports whether there is one for lastval.
 func (q *Sequences) HasLast() bool { return q.last != merge.SequenceValue{} }
-
-// Footprint returns the memory that Drew uses.
-func (q *Sequences) Footprint() prefetch.Span { return prefetch.Slice(q.current) }
 
 // ForgetLast makes lastval fail.
 func (q *Sequences) ForgetLast() { q.last = merge.SequenceValue{} }
