@@ -36,3 +36,18 @@ We had expected plain loads to do nearly as well, and the whole to save 15 µs. 
 |---|---|
 | One allocation for all of a client | By the first table, neighbouring lines still take 70 ns each |
 | Huge pages | They save a sixth of each miss |
+
+## Deleted
+
+It read memory that other goroutines write, hidden from the race detector. And the main job is bound by the server. So it was timed again, on a quiet machine with 32 cores and PostgreSQL 18.
+The builds took turns at `carpoolbench run --seed N --warm-up 3s --duration 4s --no-ceiling`, with seeds 2001 to 2003. Every audit was clean.
+
+| | With (965b0ce8) | Without |
+|---|---|---|
+| Thousand rows/s | 138\*, 173\*, 203 | 186, 207, 208 |
+| The nodes' µs a row | 48\*, 42\*, 37 | 39, 36, 37 |
+| History seeds 2021 to 2023: thousand rows/s | 119\*, 114, 118 | 141, 102, 120 |
+| The nodes' µs a row | 51\*, 49, 51 | 45, 54, 49 |
+
+A star marks a run whose host took processors away. The other pairs differ as their direct rates did, or not at all. So with 1,333 clients a node it gains nothing that these runs can see, and it is gone.
+[The patch](prefetching.patch) brings it back. Nodes with 4,000 clients each, where it had saved 5 to 18% of their CPU, were not timed again.

@@ -86,3 +86,17 @@ and the call with 40 clients fell to 10.9, 10.8 and 13.2 thousand against 17.5, 
 
 So trials are held only while most of a node's rows are solo. That leaves the mixed application as it was, and the call as in the table above. This last form was not timed on the quiet machine. On busy cores it paused no shape of those three seeds, and did pause the call under slow commits.
 A load in which solo rows are under half may still have those rows slower than passed through.
+
+## Timed again, and kept
+
+They are a second way to commit, and rest on the server's zeroing its counts at most once a second. So we [deleted them](without-solo-rows.patch), and expected the mixed application not to notice.
+On a quiet machine with 32 cores and PostgreSQL 18, the builds took turns at `carpoolbench run --form application --seed N --warm-up 12s --duration 4s --no-ceiling`. Every audit was clean.
+
+| Seed | Thousand statements/s: with (965b0ce8) | Without | p99, ms: with | Without |
+|---|---|---|---|---|
+| 2011 | 17.4\* | 22.6 | 1,684\* | 985 |
+| 2012 | 29.6 | 27.4 | 629 | 662 |
+| 2013, four times | 39.1, 36.7, 39.6, 40.5 | 31.5, 36.2, 34.8, 32.3 | 535, 567, 559, 649 | 824, 942, 748, 983 |
+
+The host took three processors from the starred run. Seed 2013 lost in each pair: by the medians 15% of its rate, and its p99 rose by over half.
+The build without them also lacked [prefetching](prefetching.md#deleted), but that spares only a node's CPU, and the server was 96 to 98% busy. So they still pay, and stay.
