@@ -2,6 +2,7 @@ package merge
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -88,7 +89,7 @@ func (c *Client) awaitLock(r *Request, t *template, since time.Duration, await A
 			}
 		}
 	}
-	if await(t.lane(e.spellings.seed, false), patience) {
+	if await(context.Background(), t.lane(e.spellings.seed, false), patience) {
 		return false, nil
 	}
 	c.waiter.restart(e.now(), e.config.Limits.StudyWait)

@@ -52,13 +52,15 @@ func (r *row) awaited() uint64 {
 	blamed := r.blamed()
 	if p := blamed.shape.Plan; p.Keyed() || p.Conflict == plan.DoUpdate {
 		return blamed.Key()
+	} else if p.Code != nil && p.Code.Turn != 0 && len(p.Code.TurnSlots) == 0 { // any of its rows may need that of any other
+		return uint64(p.Code.Turn)
 	}
-	return cmp.Or(blamed.ParentKey(), blamed.Key())
+	return cmp.Or(blamed.lockKey(), blamed.ParentKey(), blamed.Key())
 }
 
 // wait is a blocked row's time on a backend.
 type wait struct {
-	lane         pool.Table
+	*pause
 	key          uint64        // see awaited
 	timeout      time.Duration // its lock_timeout
 	began, ended time.Duration
@@ -96,10 +98,22 @@ func (all *waits) lasted(lane pool.Table, key uint64, length, since, now time.Du
 	})
 }
 
-// Replayed says that the server has answered a statement that was left to its session.
-func (c *Client) Replayed() {
-	if c.wait != nil {
-		c.engine.waits.end(c.wait, c.engine.now())
-		c.wait = nil
+// beginWait notes that a row's pause has ended with a backend.
+func (c *Client) beginWait(p *pause) *wait {
+	w := &wait{pause: p, key: c.row.awaited(), timeout: c.request.LockTimeout, began: c.engine.now()}
+	c.engine.pauses.served(p)
+	c.engine.waits.begin(w)
+	return w
+}
+
+// Replayed says that the server has answered a statement that was left to its session, and whether without an error.
+func (c *Client) Replayed(succeeded bool) {
+	e, w := c.engine, c.wait
+	if c.wait = nil; w == nil {
+		return
 	}
+	if e.waits.end(w, e.now()); succeeded {
+		e.pauses.gotPast(w.lane, w.lock, w.began, e.now())
+	}
+	e.pauses.end(w.pause, true)
 }

@@ -356,7 +356,7 @@ func (d *database) plan(t *testing.T, c *Client) {
 		t.Fatal(err)
 	}
 	text := value.Type{OID: pgtype.TextOID, Length: -1}
-	v := &verdict{lifetime: time.Hour, planned: &planned{
+	v := &verdict{lifetime: 24 * time.Hour, planned: &planned{
 		plan:        &plan.Plan{Table: &catalog.Table{OID: 1, Name: "t"}, Slots: []plan.Slot{{Type: text}}},
 		binding:     &plan.Binding{Sources: []plan.Source{{Codec: value.Codec{From: text.OID, To: text}}}},
 		description: new(Description),
@@ -389,10 +389,12 @@ func newModelClient(e *Engine) *Client {
 func (c *Client) insertNumber(n int, timeout time.Duration) *Result {
 	m := c.engine.server.(*model)
 	c.Start(&Request{SQL: []byte(modelSQL), Bind: &wire.Bind{Params: [][]byte{fmt.Append(nil, n)}}, StatementTimeout: timeout}, true)
-	result := c.Finish(func(_ pool.Table, patience time.Duration) bool {
+	result := c.Finish(func(woken context.Context, _ pool.Table, patience time.Duration) bool {
 		select {
 		case m.waiting <- struct{}{}:
 			return true
+		case <-woken.Done():
+			return false
 		case <-time.After(patience):
 			m.mark("retried")
 			return false
@@ -400,6 +402,7 @@ func (c *Client) insertNumber(n int, timeout time.Duration) *Result {
 	})
 	if result.Outcome == Blocked {
 		result.Err = m.outwait(n, timeout)
+		c.Replayed(result.Err == nil)
 		<-m.waiting
 	}
 	return result

@@ -25,9 +25,9 @@ func (c *Client) waitsInFlush() bool {
 	return r.outcome == Blocked && r.AtArrival() && !r.anyRow(func(r *row) bool { return r.suspect || r.shape.table.stale.Load() })
 }
 
-// flushPatiently waits for a backend for at most patience. If that has not run out, it reports true and sets c.result.
-func (c *Client) flushPatiently(patience time.Duration) (over bool) {
-	e, r, lane := c.engine, &c.row, c.lane()
+// flushPatiently waits for a backend for at most patience. Unless that runs out or p is cut short, it reports true and sets c.result.
+func (c *Client) flushPatiently(p *pause, patience time.Duration) (over bool) {
+	e, r := c.engine, &c.row
 	ctx, interrupt := context.WithCancel(e.ctx)
 	defer interrupt()
 	var limit string
@@ -39,11 +39,12 @@ func (c *Client) flushPatiently(patience time.Duration) (over bool) {
 		defer close(done)
 		limited, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		l, err := e.leaseFor(limited, r.scope.Value(), pool.Request{Class: pool.Waiter, Flushes: true, Table: lane})
+		defer context.AfterFunc(p.woken, cancel)()
+		l, err := e.leaseFor(limited, r.scope.Value(), pool.Request{Class: pool.Waiter, Flushes: true, Table: p.lane})
 		refusal, refused := errors.AsType[*wire.Error](err)
 		switch over = err == nil || refused; {
 		case err == nil:
-			c.runPatiently(ctx, l, lane, limit)
+			c.runPatiently(ctx, l, p, limit)
 		case isFatal(err): // its session says so
 			r.outcome = Replay
 		case refused:
@@ -65,10 +66,9 @@ func (c *Client) flushPatiently(patience time.Duration) (over bool) {
 }
 
 // runPatiently gives the row an outcome, and ends the lease. The flush is cancelled when ctx ends.
-func (c *Client) runPatiently(ctx context.Context, l pooledLease, lane pool.Table, limit string) {
+func (c *Client) runPatiently(ctx context.Context, l pooledLease, p *pause, limit string) {
 	e, r := c.engine, &c.row
-	w := &wait{lane: lane, key: r.awaited(), timeout: c.request.LockTimeout, began: e.now()}
-	e.waits.begin(w)
+	w := c.beginWait(p)
 	stopCancels := cancelAfter(ctx, l.pooled.Conn)
 	r.outcome = Uncertain
 	panicked := e.flushPanics.Run(func() {

@@ -1,12 +1,13 @@
 package merge
 
 import (
-	"slices"
+	"cmp"
 	"sync/atomic"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 )
 
 // shape is a flush.Shape as one scope uses it.
@@ -18,6 +19,7 @@ type shape struct {
 	credit      atomic.Int64 // see spend
 	rest        instant      // how long its rows last passed through
 	restingTill instant
+	leastRow    instant      // of the server's times for one, if it runs functions
 	refusals    atomic.Int64 // of its suspects, since one was last stored
 
 	// looseKeys says that two of its upserts have had keys that were equal without looking alike, as under lower().
@@ -67,14 +69,36 @@ const slowRowsAFlush = 25
 
 // chargeForTime makes shapes pay for functions, or statements of their own, that keep each other waiting for longer than a commit would.
 func (f *flight) chargeForTime(rows []*row, result *flush.Result, now time.Duration) {
-	cost := int64(result.Running * slowRowsAFlush / f.engine.config.Limits.SlowFlush)
-	if cost <= int64(len(rows)) {
+	var slow []*row
+	for _, r := range rows {
+		if r.shape.Plan.OwnOnly || r.shape.Plan.Code != nil {
+			slow = append(slow, r)
+		}
+	}
+	for _, r := range slow {
+		if each, least := result.Running/time.Duration(len(slow)), &r.shape.leastRow; r.shape.Plan.Code != nil && (least.load() == 0 || each < least.load()) {
+			least.store(max(each, 1))
+		}
+	}
+	slowRow := f.engine.config.Limits.SlowFlush / slowRowsAFlush
+	if result.Running <= slowRow*time.Duration(len(rows)) {
 		return
 	}
-	slow := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return !r.shape.Plan.OwnOnly && r.shape.Plan.Code == nil })
-	for _, r := range slow {
-		r.shape.spend(1+cost/int64(max(len(slow), result.Rows[flush.Own])), now)
+	keys := map[uint64]bool{}
+	for i, r := range slow {
+		keys[cmp.Or(r.lockKey(), uint64(i))] = true
 	}
+	for _, r := range slow {
+		// The time of rows that lock others may be a wait. Alone they would wait too, and make all others wait for a commit each.
+		// So they pay only for functions that have never been quick, and only if most of them could have run side by side.
+		if !r.shape.locksRows() || r.shape.leastRow.load() > max(slowRow, f.usual-f.usualWork) && 2*len(keys) > len(slow)+1 {
+			r.shape.spend(1+int64(result.Running/slowRow)/int64(max(len(slow), result.Rows[flush.Own])), now)
+		}
+	}
+}
+
+func (s *shape) locksRows() bool {
+	return s.Plan.Conflict == plan.DoUpdate || s.Plan.Code != nil && s.Plan.Code.Turn != 0
 }
 
 // takesTurns reports whether its flushes should, on all nodes together.

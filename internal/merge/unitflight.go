@@ -23,7 +23,7 @@ func (r *row) routeUnit(now time.Duration) queueKey {
 	switch {
 	case now < r.shape.unitTurnsTill.load():
 		key.part = firstStripe
-	case r.blockedAt != 0, r.likelyBlocked:
+	case r.isRetry():
 		key.part = retries
 	case r.anyRow(func(r *row) bool { return r.shape.Plan.CachesFew }):
 		key.part = oneCache

@@ -53,7 +53,7 @@ func (w *waiter) init(e *Engine, s Session) {
 
 // Close follows the client's last statement. Its timer would keep the whole session in memory until it rang.
 func (c *Client) Close() {
-	c.Replayed()
+	c.Replayed(false)
 	c.waiter.timer.Stop()
 }
 
