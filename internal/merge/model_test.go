@@ -285,6 +285,7 @@ func (l *modelLease) send(job *flush.Job, rows []*flush.Row) flush.Result {
 		return result
 	}
 	result.End, result.Worked = batch.Committed, l.work(len(rows))
+	result.Running = result.Worked
 	l.store(rows...)
 	return result
 }

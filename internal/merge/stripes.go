@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"slices"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
@@ -35,7 +36,7 @@ func (q *queue) watchKeys(entries []batch.Entry[*row], now time.Duration) {
 		if t := r.shape.table; t != noted {
 			noted, q.serialTill = t, max(q.serialTill, now+hotKeysLast)
 			t.hotTill.store(now + hotKeysLast)
-			t.stripes.Note(q.key.part.stripe(), crowd, now)
+			t.stripes.Note(q.key.part.stripe(), divisible(entries, crowd), now)
 		}
 	}
 }
@@ -49,4 +50,13 @@ func (q *queue) isHot(key uint64, crowd int, now time.Duration) bool {
 		q.overlapTill = now + hotKeysLast
 	}
 	return times == batch.Hot
+}
+
+// divisible returns a crowd, or none if all of a batch has one key. Dividing would only give that a second flush in line.
+func divisible(entries []batch.Entry[*row], crowd int) int {
+	key := entries[0].Row.lockKey()
+	if key != 0 && len(entries) >= batch.Hot && !slices.ContainsFunc(entries, func(e batch.Entry[*row]) bool { return e.Row.lockKey() != key }) {
+		return 0
+	}
+	return crowd
 }

@@ -2,7 +2,9 @@ package flush
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,6 +46,16 @@ func (b *Backend) ParentIsLocked(s *Shape, wait time.Duration) bool {
 // turnWait is how long a flush waits for its turn. With its rows' own waits it must stay below Patience.age.
 const turnWait = 200 * time.Millisecond
 
+// longerInLine returns how much more a flush that Queues may wait for its turn, and how much older it may then be.
+// With the waits that follow the last test of its age, that is still less than the server's usual deadlock_timeout.
+func (p *program) longerInLine() (turn, age time.Duration) {
+	if !p.job.Queues {
+		return 0, 0
+	}
+	limit := p.backend.patience.Statement
+	return max(0, limit*11/16-turnWait), limit * 5 / 16
+}
+
 var (
 	turnStatement  = Statement{SQL: "SELECT pg_catalog.now(), pg_catalog.clock_timestamp() FROM pg_catalog.pg_advisory_xact_lock($1)", Params: []uint32{pgtype.Int8OID}, light: true}
 	shareStatement = Statement{SQL: "SELECT pg_catalog.pg_advisory_xact_lock_shared($1)", Params: []uint32{pgtype.Int8OID}, light: true}
@@ -62,18 +74,38 @@ func (p *program) takeTurn() {
 		key[len(prefix)-1] += byte(s)
 		return key
 	}
-	p.set("lock_timeout", milliseconds(turnWait))
-	var wider []batch.Stripe // which another node may not have divided
+	var wider [][]byte // which another node may not have divided
 	for s := p.job.Stripe; s > 0; s = s.Parent() {
-		wider = append(wider, s.Parent())
+		wider = append(wider, key(s.Parent()))
 	}
-	for _, s := range slices.Backward(wider) {
-		p.query(&shareStatement, step{role: forTurn}, key(s))
+	p.awaitTurn(key(p.job.Stripe), wider)
+}
+
+// takeTurnAtKey queues a wait for those that have the same hottest key. Of several that are about as hot, all choose alike.
+func (p *program) takeTurnAtKey() {
+	times, most := map[uint64]int{}, 0
+	for _, r := range p.rows {
+		if key := r.Key(); key != 0 && r.mayUpdate() {
+			times[key]++
+			most = max(most, times[key])
+		}
+	}
+	if maps.DeleteFunc(times, func(_ uint64, n int) bool { return 2*n < most }); most > 0 {
+		p.awaitTurn(binary.BigEndian.AppendUint32([]byte("pgco"), uint32(slices.Min(slices.Collect(maps.Keys(times))))), nil)
+	}
+}
+
+// awaitTurn queues the wait for an advisory lock, behind a share of each wider one from the last.
+func (p *program) awaitTurn(key []byte, wider [][]byte) {
+	longer, _ := p.longerInLine()
+	p.set("lock_timeout", milliseconds(turnWait+longer))
+	for _, key := range slices.Backward(wider) {
+		p.query(&shareStatement, step{role: forTurn}, key)
 	}
 	p.query(&turnStatement, step{role: forTurn, onRow: func(p *program, _ *step) error {
 		p.turnTook = time.Duration(readDraw(p.values[len(p.values)-1]).Value-readDraw(p.values[0]).Value) * time.Microsecond
 		return nil
-	}}, key(p.job.Stripe))
+	}}, key)
 	p.set("lock_timeout", milliseconds(p.job.LockWait))
 }
 
