@@ -32,6 +32,7 @@ type database struct {
 	fixed, perRow   time.Duration // of a core
 	commit, perRead time.Duration // spent waiting
 	crowded         bool          // flushes beyond its cores contend, which makes all of them cost more
+	ownOnly         bool          // each row needs a statement
 	upserts         bool          // a row's number is its key
 	children        bool          // a row's number is its parent
 	hot             *hotRow       // may be nil
@@ -362,7 +363,7 @@ func (d *database) plan(t *testing.T, c *Client) {
 		binding:     &plan.Binding{Sources: []plan.Source{{Codec: value.Codec{From: text.OID, To: text}}}},
 		description: new(Description),
 	}}
-	if d.children {
+	if v.plan.OwnOnly = d.ownOnly; d.children {
 		v.plan.ParentSlots = []int{0}
 	}
 	if d.locks != nil {

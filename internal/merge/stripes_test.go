@@ -31,10 +31,13 @@ func (l hotLease) Flush(job *flush.Job) flush.Result {
 	if at < 0 {
 		return l.lease.Flush(job)
 	}
+	began := time.Now()
 	select {
 	case l.on.held <- struct{}{}:
 		defer func() { <-l.on.held }()
-		return l.lease.Flush(job)
+		waited, result := time.Since(began), l.lease.Flush(job)
+		result.Worked, result.Running = result.Worked+waited, result.Running+waited
+		return result
 	case <-time.After(job.LockWait):
 	}
 	l.on.timeouts.Add(1)

@@ -4,15 +4,7 @@ transactions on other rows wait for 30 s too. It lasts for as long as the load d
 
 With six nodes and commits of 2 ms, a steady 3,000 a second at 30 ms fell by itself to 340 a second at 28 s, for the rest of the run.
 
-Who meets it: a counter, balance or stock row that is updated faster than one commit at a time allows, which is what merging is for,
-  on three or more nodes, with commits of a few milliseconds, as with a synchronous standby. Two nodes at 5 ms held, and so did three at 1 and 2 ms.
 Control: the same clients, load and peak through one node.
-Cause: merge/shape.go, chargeForTime and spend. A flush's time on the server includes its wait for the row, and is charged to the shape, which
-  then rests: its updates pass through. Those queue for the row's lock with a commit each, on all session backends, and thousands wait behind them
-  in the node. When the rest is over, a flush waits behind those on the server, is charged for that, and the shape rests again, now for 3 s.
-  Updates that have passed are never taken back into a batch, and one node's passing makes the other nodes' flushes slow too.
-Fix to consider: charge no shape for waits for a lock, and never rest one whose keys are hot: alone its rows can only be slower. Judge a rest by
-  what it achieves, and end it when passed rows wait longer than merged ones did. Let rows that wait for a backend merge again.
 Found by a model testing at the limits.
 """
 

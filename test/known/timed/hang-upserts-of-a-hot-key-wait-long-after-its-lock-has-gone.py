@@ -2,16 +2,7 @@
 holds the row for 2 s. The rate then stays at a tenth for 30 s, and the rows that met the lock wait all that time while newer ones pass them.
 It ends only as 1,200 to 3,600 valid rows get 53000. Three nodes needed 20 s, and with commits of 5 ms 4 s; twelve with 5 ms needed 21 s.
 
-Who meets it: a hot counter or balance with a slow synchronous commit, at any transaction, migration or frozen node that holds its row for seconds.
 Control: the same backlog, made by stopping the nodes for those 2 s. It is folded, and gone within a second or two.
-Cause: a row that was blocked once stays in the retries queue for good (merge/route.go, route). That has one flight at a time, which
-  merge/blocked.go, retryGroups, cuts into Careful groups of 64 (batch.Cut): a statement for each row, no folding, and a commit for each group.
-  Each group queues for the row behind all nodes' fresh flushes of a row or two, and behind the blocked rows that commit alone on waiters'
-  backends. So a node drains 64 rows for each round of about ten commits, however many wait.
-  A build whose retries fold refused none and did about 4,000 a second, but some rows still waited 25 s. That is likely handBack's pause,
-  which doubles up to 8 s each time that a retry fails to get the row.
-Fix to consider: once a retry of a key has committed, the lock has gone: send the other rows of that key back to the usual queue, at its head, where
-  they fold. Wake those that sit out their pause then too, and let no further one run alone.
 Found by a model testing at the limits.
 """
 

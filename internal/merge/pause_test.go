@@ -1,0 +1,81 @@
+package merge
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A crowd gathers behind locks that one transaction holds. What follows their end is judged by counts.
+func TestCrowdMergesOnceItsLockHasGone(t *testing.T) {
+	t.Parallel()
+	const rows, backends = 1200, 8
+	for seed := range uint64(12) {
+		synctest.Test(t, func(t *testing.T) {
+			random, d := rand.New(rand.NewPCG(seed, 1)), newDatabase(seed, 8)
+			nodes, keys, hold := 1+random.IntN(3), []int{1, 3, rows}[seed%3], time.Duration(3000+random.IntN(20_000))*ms
+			d.commit, d.upserts, d.children = time.Duration(1+random.IntN(20))*ms, seed%2 == 0, seed%2 == 1
+			d.lockRows(keys, hold)
+			var (
+				wg    sync.WaitGroup
+				alone atomic.Int64
+			)
+			for range nodes {
+				e := newNode(t, d, backends)
+				for range rows / nodes {
+					n, delay := 1+random.IntN(keys), time.Duration(random.Int64N(int64(time.Second)))
+					wg.Go(func() {
+						time.Sleep(delay)
+						if r := newModelClient(e).insertNumber(n, 0); !r.succeeded() {
+							t.Errorf("seed %d: a row has the outcome %d: %v", seed, r.Outcome, r.Err)
+						} else if r.Outcome != Committed {
+							alone.Add(1)
+						}
+					})
+				}
+			}
+			time.Sleep(hold)
+			d.mu.Lock()
+			before := d.reached["retried"]
+			d.mu.Unlock()
+			wg.Wait()
+			satOut := d.reached["retried"] - before
+			t.Logf("seed %d, %d nodes, %d keys: %d rows ran alone, %d sat out a pause, and the rest took %d commits", seed, nodes, keys, alone.Load(), satOut, d.flushes)
+			if alone.Load() > rows/4 || satOut > rows/10 || d.flushes > rows/16 {
+				t.Errorf("seed %d: the crowd has not merged", seed)
+			}
+			time.Sleep(time.Minute) // for the timers that are left
+		})
+	}
+}
+
+// Each flush mostly waits for the other nodes' commits.
+func TestNoShapeRestsForAHotRow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, began := newDatabase(1, 8), time.Now()
+		d.upserts, d.ownOnly, d.commit, d.hot = true, true, 5*ms, &hotRow{held: make(chan struct{}, 1)}
+		var (
+			wg     sync.WaitGroup
+			passed atomic.Int64
+		)
+		for range 4 {
+			e := newNode(t, d, 24)
+			for range 5 {
+				wg.Go(func() {
+					for client := newModelClient(e); time.Since(began) < 10*time.Second; time.Sleep(ms) {
+						if client.insertNumber(hotKey, 0).Outcome == Pass {
+							passed.Add(1)
+						}
+					}
+				})
+			}
+		}
+		if wg.Wait(); passed.Load() > 0 || d.written == 0 {
+			t.Errorf("%d rows have passed through, and %d merged", passed.Load(), d.written)
+		}
+		time.Sleep(time.Minute) // for the timers that are left
+	})
+}
