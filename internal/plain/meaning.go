@@ -5,7 +5,7 @@ import (
 	"regexp"
 )
 
-// meaning is all that the judge of late times asks of a constant or of a parameter's value.
+// meaning is all that the judge of late times asks of a parameter's value. Of a constant it asks little more; see standIn.
 type meaning uint8
 
 const (
