@@ -149,3 +149,9 @@ The aim is twice the limit, or 17 ms for the typical request.
 | 3 nodes, once the failover had left no standby | 9 to 12 ms | Within the aim |
 | 3 nodes with the standby | 19 to 36 ms | A flush waits about 11 ms for the standby, where a lone commit waits 2, and 7 ms for its own next message. Both cross the primary's tunnel, on cores that are two thirds busy. We did not separate the two causes |
 | 16 and 100 nodes | 57 and 141 ms | Each node flushes by itself, so flushes have 70 to 110 rows, and a row costs the primary 55 to 70 µs against 12. That leaves it little for a backlog. Less would take rows that pass between nodes |
+
+## The fifth question
+
+Written first. Three nodes on separate machines have a p99 of 7 to 17 s while the primary is half idle. One machine shows two causes that could give that: a late reply costs two packets, and the room for claims caps a distant node's rate.
+Which of them acts on separate machines, counted in packets for each row? And does a change to each bring the p99 within twice the bare network's, also after a stop, a kill and a failover, and through 16 and 100 nodes?
+Only separate machines have a real queue in front of each node's packets, and hosts that take its cores. The smallest cluster is that of the last runs: 8 cores each for the primary, its standby and three nodes, and six load machines of 4. Thirteen nodes of 3 cores join only for the last part.
