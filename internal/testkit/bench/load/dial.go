@@ -49,6 +49,7 @@ func retarget(base *pgconn.Config, addr string) (*pgconn.Config, error) {
 	}
 	config := base.Copy()
 	config.Host, config.Port = host, uint16(port)
+	config.ValidateConnect = nil // it chooses among the database's hosts, and an echo cannot answer it
 	for _, fallback := range config.Fallbacks {
 		fallback.Host, fallback.Port = config.Host, config.Port
 	}
