@@ -96,6 +96,7 @@ func (r *Result) String() string {
 	if r.ClientHop == nil {
 		return text.String()
 	}
+	fmt.Fprintf(&text, "  the clients' hop alone carried %s/s\n", scenario.Thousands(r.ClientHop.Rate()))
 	for _, percentile := range []float64{50, 99} {
 		clients, database := r.ClientHop.Latency(percentile), r.DatabaseHop.Latency(percentile)
 		fmt.Fprintf(&text, "  p%.0f of the hops alone: clients %s ms, database %s ms; the load's is %.1f ms above their sum\n", percentile,
