@@ -36,7 +36,14 @@ func Undelivered(fd int) int {
 	return bytes
 }
 
-func leastTrip(fd int) time.Duration {
+// DelayAcks has a TCP socket's acknowledgments wait for its replies again. Linux stops that once a reply has come too late for one.
+func DelayAcks(fd int) {
+	var off int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
+}
+
+// LeastTrip returns the least round trip that the kernel has seen, or zero if it does not say.
+func LeastTrip(fd int) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil { // it is a Unix socket
 		return 0

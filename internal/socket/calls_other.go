@@ -28,4 +28,8 @@ func Send(fd int, p []byte) int {
 // Undelivered returns zero, since the kernel does not say.
 func Undelivered(int) int { return 0 }
 
-func leastTrip(int) time.Duration { return 0 }
+// DelayAcks does nothing, since the kernel has no such switch.
+func DelayAcks(int) {}
+
+// LeastTrip returns zero, since the kernel does not say.
+func LeastTrip(int) time.Duration { return 0 }

@@ -67,7 +67,7 @@ func NewStream(conn Polled) *Stream {
 
 // LeastTrip returns the least round trip that the kernel has seen, or zero if it does not say.
 func (s *Stream) LeastTrip() (trip time.Duration) {
-	_ = s.raw.Control(func(fd uintptr) { trip = leastTrip(int(fd)) }) // fails only once it is closed
+	_ = s.raw.Control(func(fd uintptr) { trip = LeastTrip(int(fd)) }) // fails only once it is closed
 	return trip
 }
 

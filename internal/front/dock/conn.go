@@ -30,6 +30,7 @@ type Conn struct {
 	near          bool // its peer is on loopback, which has no queue to overflow
 	local, remote net.Addr
 	unix          *unixStream // nil for TCP
+	traffic
 
 	mu     sync.Mutex    // held to change these, and by all but the owner to read them
 	stream stream        // nil while docked

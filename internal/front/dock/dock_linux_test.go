@@ -249,7 +249,7 @@ func TestEveryKickOfABurstIsServed(t *testing.T) {
 	served.Wait()
 	for range 3 {
 		d.spreader.mu.Lock()
-		d.spreader.allowance.take(burst, time.Since(d.spreader.began))
+		d.spreader.line.allowance.take(burst, time.Since(d.spreader.began))
 		d.spreader.mu.Unlock()
 		served.Add(len(conns))
 		for _, c := range conns {

@@ -1,69 +1,41 @@
 package dock
 
 import (
-	"math"
 	"sync"
 	"time"
 )
 
-// After a stall, thousands of rows commit at once. Their replies are a packet each on as many connections, so TCP paces none of them. An interface
-// drops what its queue cannot hold, and TCP sends all those again at the same moment, ever more seldom: some then take seconds.
-// So the dock spreads a burst. See journal/bursts-of-replies.md.
-const (
-	burst      = 500    // half of an interface's usual queue
-	leastRate  = 50_000 // a second, beyond that
-	speedUp    = 2      // or so many times the recent rate
-	rateTime   = 100 * time.Millisecond
-	spreadTick = time.Millisecond
-)
+const spreadTick = time.Millisecond
 
-// allowance says how many replies may leave. It has no clock: its times are offsets from any fixed instant.
-type allowance struct {
-	at    time.Duration
-	spent float64 // of the burst
-	rate  float64 // a second, faded over rateTime
-}
-
-// take returns how many of some replies may leave now, and counts those.
-func (a *allowance) take(replies int, now time.Duration) int {
-	passed := (now - a.at).Seconds()
-	a.spent = max(0, a.spent-passed*max(leastRate, speedUp*a.rate))
-	n := min(replies, int(burst-a.spent))
-	a.at, a.spent, a.rate = now, a.spent+float64(n), a.rate*math.Exp(-passed/rateTime.Seconds())+float64(n)/rateTime.Seconds()
-	return n
-}
-
-// spreader hands kicked connections to the crew, in order, as fast as its allowance lets it.
+// spreader hands kicked connections to the crew, as their line lets them go.
 type spreader struct {
 	crew  *crew
 	began time.Time
 
-	mu        sync.Mutex
-	allowance allowance
-	held      []*Conn // while it has any, a timer is set
+	mu      sync.Mutex
+	line    line[*Conn]
+	ticking bool // a timer is set
+	leaving []*Conn
 }
 
 func (s *spreader) add(c *Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
-	case len(s.held) > 0:
-	case s.allowance.take(1, time.Since(s.began)) == 1:
-		s.crew.add(c)
-		return
-	default:
-		time.AfterFunc(spreadTick, s.release)
-	}
-	s.held = append(s.held, c)
+	s.serve(s.line.add(s.leaving, c, time.Since(s.began)))
 }
 
-func (s *spreader) release() {
+func (s *spreader) tick() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	n := s.allowance.take(len(s.held), time.Since(s.began))
-	s.crew.add(s.held[:n]...)
-	clear(s.held[:n])
-	if s.held = s.held[n:]; len(s.held) > 0 {
-		time.AfterFunc(spreadTick, s.release)
+	s.ticking = false
+	s.serve(s.line.take(s.leaving, time.Since(s.began)))
+}
+
+func (s *spreader) serve(leaving []*Conn) {
+	s.crew.add(leaving...)
+	clear(leaving)
+	if s.leaving = leaving[:0]; s.line.len() > 0 && !s.ticking {
+		s.ticking = true
+		time.AfterFunc(spreadTick, s.tick)
 	}
 }

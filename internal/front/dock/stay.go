@@ -99,7 +99,7 @@ func (c *Conn) Kick() bool {
 	was := c.mark()
 	switch {
 	case was != resting:
-	case c.near:
+	case c.near, c.evicted.Load(): // the latter may come with c.mu held, which the spreader takes
 		c.dock.crew.add(c)
 	default:
 		c.dock.spreader.add(c)
@@ -174,6 +174,7 @@ func (c *Conn) readDocked(p []byte) (int, error) {
 		c.evicted.Store(true)
 		return 0, ErrNoInput
 	}
+	c.noteRead()
 	return n, nil
 }
 
@@ -181,6 +182,7 @@ func (c *Conn) writeDocked(p []byte) {
 	n := 0
 	if len(c.unsent) == 0 && len(p) > 0 {
 		n = socket.Send(c.fd, p)
+		c.noteWritten()
 	}
 	if n < len(p) {
 		c.unsent = append(c.unsent, p[n:]...)

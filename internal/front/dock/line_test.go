@@ -1,0 +1,185 @@
+package dock
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// world is a node behind a link with a queue, and clients that each send a row for each reply, at a fixed pace.
+type world struct {
+	clients     int
+	rate        float64 // of all their rows, a second
+	packets     float64 // that the link carries in a second
+	queue       float64 // in packets
+	trip, flush time.Duration
+	ack         time.Duration // by which clients put off their acknowledgments
+
+	line     line[*caller]
+	ticking  bool
+	now      time.Duration
+	events   events
+	linkFree time.Duration
+	resumes  time.Duration // the server's stall ends then
+	random   *rand.Rand
+
+	answered, behind, held int
+}
+
+type caller struct {
+	*world
+	due, asked, wrote, acked time.Duration
+}
+
+func (c *caller) askedAt() time.Duration { return c.asked }
+
+func (c *caller) delivery(since time.Duration) (bool, time.Duration) { return c.acked > since, c.trip }
+
+type happening struct {
+	at time.Duration
+	do func()
+}
+
+type events []happening
+
+func (e events) Len() int           { return len(e) }
+func (e events) Less(i, j int) bool { return e[i].at < e[j].at }
+func (e events) Swap(i, j int)      { e[i], e[j] = e[j], e[i] }
+func (e *events) Push(x any)        { *e = append(*e, x.(happening)) }
+func (e *events) Pop() (last any) {
+	last, *e = (*e)[len(*e)-1], (*e)[:len(*e)-1]
+	return last
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	heap.Push(&w.events, happening{w.now + max(0, d), do})
+}
+
+func (w *world) queued() time.Duration { return max(0, w.linkFree-w.now) }
+
+// send puts a packet in the link's queue, and reports whether that had room.
+func (w *world) send() bool {
+	if w.queued().Seconds()*w.packets >= w.queue {
+		return false
+	}
+	w.linkFree = w.now + w.queued() + time.Duration(float64(time.Second)/w.packets)
+	return true
+}
+
+func (c *caller) ask() {
+	asked := c.now
+	c.asked = asked
+	c.after(40*time.Millisecond, func() {
+		if c.wrote < asked {
+			c.send()
+		}
+	})
+	c.after(max(c.resumes-c.now, 0)+c.flush+2*c.queued(), func() { // a flush crosses the link twice
+		if c.serve(c.line.add(nil, c, c.now)); c.line.len() > 0 {
+			c.held++
+		}
+	})
+}
+
+func (w *world) serve(leaving []*caller) {
+	for _, c := range leaving {
+		c.reply(200 * time.Millisecond)
+	}
+	if w.line.len() > 0 && !w.ticking {
+		w.ticking = true
+		w.after(spreadTick, func() {
+			w.ticking = false
+			w.serve(w.line.take(nil, w.now))
+		})
+	}
+}
+
+func (c *caller) reply(timeout time.Duration) {
+	if c.wrote = c.now; !c.send() {
+		c.after(timeout, func() { c.reply(2 * timeout) })
+		return
+	}
+	c.after(c.queued()+c.trip, func() {
+		if c.answered++; c.now-c.due > c.flush+c.trip+100*time.Millisecond {
+			c.behind++
+		}
+		c.due += c.gap(0.5)
+		c.after(min(c.ack, c.due-c.now), func() { c.acked = c.now })
+		c.after(c.due-c.now, c.ask)
+	})
+}
+
+func (w *world) gap(least float64) time.Duration {
+	return time.Duration((least + w.random.Float64()) * float64(w.clients) / w.rate * float64(time.Second))
+}
+
+func (w *world) begin(seed uint64) {
+	w.random = rand.New(rand.NewPCG(seed, 0))
+	for range w.clients {
+		c := &caller{world: w, due: w.gap(0)}
+		w.after(c.due, c.ask)
+	}
+}
+
+// run counts afresh.
+func (w *world) run(d time.Duration) {
+	w.answered, w.behind, w.held = 0, 0, 0
+	end := w.now + d
+	for w.events[0].at < end {
+		e := heap.Pop(&w.events).(happening)
+		w.now = e.at
+		e.do()
+	}
+	w.now = end
+}
+
+func (w *world) String() string {
+	return fmt.Sprintf("%d clients at %.0f a second, a link of %.0f with a queue of %.0f, a trip of %v, acknowledgments after %v", w.clients, w.rate, w.packets, w.queue, w.trip, w.ack)
+}
+
+// With two packets for each row, none of these links could carry its load.
+func TestBusyLinkCatchesUpAfterAStall(t *testing.T) {
+	for seed := range uint64(12) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		w := &world{rate: 3000 + 12000*r.Float64(), queue: 500 + 2000*r.Float64(), trip: time.Duration(r.Int64N(3e6)), flush: time.Duration(2e6 + r.Int64N(10e6))}
+		w.clients, w.packets, w.ack = int(w.rate*(0.06+r.Float64())), w.rate*(1.6+0.35*r.Float64()), time.Duration(r.IntN(2))*40*time.Millisecond
+		w.begin(seed)
+		w.run(2 * time.Second)
+		w.resumes = w.now + time.Second
+		w.run(8 * time.Second)
+		if w.run(time.Second); w.behind > w.answered/100 || float64(w.answered) < 0.9*w.rate {
+			t.Errorf("%v: 7 s after the stall, %d rows were answered in a second, %d of them late", w, w.answered, w.behind)
+		}
+	}
+}
+
+func TestLinkWithRoomHoldsNoReplyForLong(t *testing.T) {
+	for _, trip := range []time.Duration{0, 30 * time.Millisecond, 150 * time.Millisecond} {
+		for _, flush := range []time.Duration{5 * time.Millisecond, 80 * time.Millisecond} {
+			for _, ack := range []time.Duration{0, 40 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond} {
+				w := &world{clients: 4000, rate: 5000, packets: 1e6, queue: 1000, trip: trip, flush: flush, ack: ack}
+				w.begin(1)
+				w.run(8 * time.Second)
+				if w.run(8 * time.Second); w.held > 0 && (flush < promptTime || ack == 0) || w.behind > w.answered/100 {
+					t.Errorf("%v, flushes of %v: of %d replies, %d were held and %d late", w, flush, w.answered, w.held, w.behind)
+				}
+			}
+		}
+	}
+}
+
+func TestSilentClientsHoldUpNoOthers(t *testing.T) {
+	var l line[*caller]
+	silent, now, left := &caller{world: &world{}}, time.Duration(0), 0
+	for range 10_000 {
+		left += len(l.add(nil, silent, now))
+	}
+	for ; l.len() > 0; now += spreadTick {
+		left += len(l.take(nil, now))
+	}
+	if left != 10_000 || now > time.Second {
+		t.Errorf("%d replies have left, in %v", left, now)
+	}
+}
