@@ -155,17 +155,26 @@ func TestBusyLinkCatchesUpAfterAStall(t *testing.T) {
 	}
 }
 
-func TestLinkWithRoomHoldsNoReplyForLong(t *testing.T) {
+func TestLinkWithRoomHoldsNoReply(t *testing.T) {
 	for _, trip := range []time.Duration{0, 30 * time.Millisecond, 150 * time.Millisecond} {
-		for _, flush := range []time.Duration{5 * time.Millisecond, 80 * time.Millisecond} {
-			for _, ack := range []time.Duration{0, 40 * time.Millisecond, 100 * time.Millisecond, 200 * time.Millisecond} {
-				w := &world{clients: 4000, rate: 5000, packets: 1e6, queue: 1000, trip: trip, flush: flush, ack: ack}
-				w.begin(1)
-				w.run(8 * time.Second)
-				if w.run(8 * time.Second); w.held > 0 && (flush < promptTime || ack == 0) || w.behind > w.answered/100 {
-					t.Errorf("%v, flushes of %v: of %d replies, %d were held and %d late", w, flush, w.answered, w.held, w.behind)
-				}
+		for _, slow := range []struct{ flush, ack time.Duration }{{5 * time.Millisecond, 200 * time.Millisecond}, {80 * time.Millisecond, 0}} {
+			w := &world{clients: 4000, rate: 5000, packets: 1e6, queue: 1000, trip: trip, flush: slow.flush, ack: slow.ack}
+			w.begin(1)
+			if w.run(4 * time.Second); w.held > 0 || w.answered < 15_000 {
+				t.Errorf("%v, flushes of %v: of %d replies, %d were held", w, w.flush, w.answered, w.held)
 			}
+		}
+	}
+}
+
+// A slow server with clients that all put off their acknowledgments looks just like a full link.
+func TestWindowThatDoesNotHelpClosesEverMoreSeldom(t *testing.T) {
+	for _, ack := range []time.Duration{40 * time.Millisecond, 200 * time.Millisecond} {
+		w := &world{clients: 2000, rate: 2500, packets: 1e6, queue: 1000, flush: 80 * time.Millisecond, ack: ack}
+		w.begin(1)
+		w.run(30 * time.Second)
+		if w.run(2 * time.Minute); w.behind > w.answered/100 {
+			t.Errorf("%v: of %d replies, %d were late", w, w.answered, w.behind)
 		}
 	}
 }

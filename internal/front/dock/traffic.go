@@ -21,7 +21,7 @@ func (c *Conn) noteWritten() {
 		return
 	}
 	now := time.Since(c.dock.began)
-	if c.wrote.Store(int64(now)); isLate(c, now) { // or the next request would cost a second packet too
+	if c.wrote.Store(int64(now)); now-c.askedAt() > promptTime/2 { // it may have been late, since the request came before it was read
 		socket.DelayAcks(c.fd)
 	}
 }

@@ -21,10 +21,11 @@ const (
 	readingCrowding = 0.7
 )
 
-// isBounded reports whether the queue keeps within Room.
+// isBounded reports whether the queue keeps within Room. It does not if that would be filled by rows that are on the network, or that wait for
+// commits which are always slow. A stalled commit is no such reason: more flushes would only wait with it.
 func (q *Queue[R]) isBounded() bool {
 	all := float64(q.Room) * max(1, q.Server.Nodes)
-	return all >= maxRows && all*q.least >= leastWorking*q.leastOutside
+	return all >= maxRows && all*q.least >= leastWorking*max(q.leastOutside, q.Server.Trip.Seconds())
 }
 
 // backlogRows returns the size of such a flight, and the least for which a backlog waits. Otherwise each small flight's room would go to another as small.
