@@ -78,7 +78,7 @@ func Load(ctx context.Context, p Plan, machine int) error {
 		return err
 	}
 	if len(p.Echo) > 0 {
-		p.Load.Ramp = 0
+		p.Load.Ramp = hopWarmUp / 2 // or the backlog of their first statements would count as the network's
 		log, hopErr := p.send(ctx, w, machine, p.Echo, p.hopStart(), p.last())
 		if err = errors.Join(err, hopErr); log != nil {
 			logs[clientHop] = log

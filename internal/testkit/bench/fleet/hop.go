@@ -20,7 +20,7 @@ import (
 // statements to servers that answer at once, one on each proxy's machine, and those send the database
 // messages of a batch's size.
 const (
-	hopWarmUp    = time.Second
+	hopWarmUp    = 4 * time.Second
 	hopBatchRows = 100
 	hopBackends  = 4 // on each machine
 )
