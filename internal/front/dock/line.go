@@ -21,7 +21,7 @@ func (l *line[P]) len() int { return len(l.prompt) + len(l.late) }
 
 // add appends the replies that may leave now that another is ready.
 func (l *line[P]) add(leaving []P, to P, now time.Duration) []P {
-	if l.window.ready(now-to.askedAt(), now); isLate(to, now) {
+	if l.window.ready(now - to.askedAt()); isLate(to, now) {
 		l.late = append(l.late, to)
 	} else {
 		l.prompt = append(l.prompt, to)

@@ -16,6 +16,7 @@ type world struct {
 	queue       float64 // in packets
 	trip, flush time.Duration
 	ack         time.Duration // by which clients put off their acknowledgments
+	think       time.Duration // if set, they have no pace, and take so long between a reply and their next row
 
 	line     line[*caller]
 	ticking  bool
@@ -105,7 +106,9 @@ func (c *caller) reply(timeout time.Duration) {
 		if c.answered++; c.now-c.due > c.flush+c.trip+100*time.Millisecond {
 			c.behind++
 		}
-		c.due += c.gap(0.5)
+		if c.due += c.gap(0.5); c.think > 0 {
+			c.due = c.now + c.think
+		}
 		c.after(min(c.ack, c.due-c.now), func() { c.acked = c.now })
 		c.after(c.due-c.now, c.ask)
 	})
@@ -170,11 +173,11 @@ func TestLinkWithRoomHoldsNoReply(t *testing.T) {
 // A slow server with clients that all put off their acknowledgments looks just like a full link.
 func TestWindowThatDoesNotHelpClosesEverMoreSeldom(t *testing.T) {
 	for _, ack := range []time.Duration{40 * time.Millisecond, 200 * time.Millisecond} {
-		w := &world{clients: 2000, rate: 2500, packets: 1e6, queue: 1000, flush: 80 * time.Millisecond, ack: ack}
+		w := &world{clients: 400, rate: 2500, packets: 1e6, queue: 1000, flush: 80 * time.Millisecond, ack: ack, think: ack - 10*time.Millisecond}
 		w.begin(1)
 		w.run(30 * time.Second)
-		if w.run(2 * time.Minute); w.behind > w.answered/100 {
-			t.Errorf("%v: of %d replies, %d were late", w, w.answered, w.behind)
+		if w.run(2 * time.Minute); w.held > w.answered/100 {
+			t.Errorf("%v: of %d replies, %d were held", w, w.answered, w.held)
 		}
 	}
 }

@@ -15,7 +15,7 @@ const (
 
 	// The window seeks the size at which replies wait in the link for queueTime.
 	queueTime   = 4 * time.Millisecond
-	leastWindow = 2 * sampleEvery
+	leastWindow = 4 * sampleEvery
 
 	// Whatever the window, leastShare of the rate over meanTime may leave.
 	leastShare = 1.0 / 3
@@ -23,7 +23,7 @@ const (
 
 	// It opens when it has held nothing for calmTime.
 	calmTime = time.Second
-	// It also does if requests stay late for vainTime, and vainTrips of the queue up to that. Each time in a row it stays open for longer.
+	// It also does if no reply arrives quickly for vainTime, and vainTrips of the queue up to that. Each time in a row it stays open for longer.
 	vainTime, vainTrips    = 100 * time.Millisecond, 6
 	firstRest, longestRest = 250 * time.Millisecond, 5 * time.Minute
 )
@@ -49,21 +49,22 @@ type window struct {
 	sent, left int           // numbers of replies
 	samples    []sample      // oldest first
 	lookedAt   time.Duration
+	trip       time.Duration // of the last sample that was found on its way
 
 	at         time.Duration
 	rate, owed float64 // the mean a second, and the replies that leastShare of it lets go
 
-	size             float64       // zero while it is open
-	closedAfter      int           // the number of a reply
-	heldAt, promptAt time.Duration // when it last held a reply, and when requests were last prompt
-	longest          time.Duration // the queue since then
-	rest, restTill   time.Duration
+	size            float64       // zero while it is open
+	closedAfter     int           // the number of a reply
+	heldAt, quickAt time.Duration // when it last held a reply, and saw one arrive quickly
+	longest         time.Duration // the queue since then
+	rest, restTill  time.Duration
 }
 
 // ready takes the time of a request whose reply is ready. One that has met a lock or a stall counts only in part.
-func (w *window) ready(took, now time.Duration) {
+func (w *window) ready(took time.Duration) {
 	if w.took += (min(took, 2*promptTime) - w.took) / tookOver; w.took < promptTime {
-		w.promptAt, w.longest, w.rest, w.restTill = now, 0, firstRest, 0
+		w.rest, w.restTill = 0, 0
 	}
 }
 
@@ -84,11 +85,11 @@ func (w *window) room(replies int, now time.Duration) int {
 	switch since := now - w.lookedAt; {
 	case w.size == 0:
 		if since >= queueTime/2 && w.look(now) > 2*queueTime {
-			w.size, w.closedAfter, w.heldAt, w.promptAt = max(leastWindow, w.rate*queueTime.Seconds()), w.sent, now, now
+			w.size, w.closedAfter, w.heldAt, w.quickAt = max(leastWindow, w.rate*queueTime.Seconds()), w.sent, now, now
 		}
 	case now-w.heldAt > calmTime:
 		w.size = 0
-	case now-w.promptAt > vainTime+vainTrips*min(w.longest, vainTime):
+	case w.heldAt-w.quickAt > vainTime+vainTrips*min(w.longest, vainTime):
 		w.size, w.restTill, w.rest = 0, now+w.rest, min(max(firstRest, 4*w.rest), longestRest)
 	case w.free() < replies && since >= spreadTick/2:
 		w.resize(replies, now)
@@ -112,11 +113,14 @@ func (w *window) look(now time.Duration) (queued time.Duration) {
 	for i, s := range slices.Backward(w.samples) {
 		arrived, trip := s.to.delivery(s.sent)
 		if arrived {
+			if now-s.sent-w.trip < 2*queueTime {
+				w.quickAt, w.longest, w.rest = now, 0, 0
+			}
 			clear(w.samples[:i+1])
 			w.left, w.samples = s.number, w.samples[i+1:]
 			break
 		}
-		queued = now - s.sent - trip
+		w.trip, queued = trip, now-s.sent-trip
 	}
 	w.longest = max(w.longest, queued)
 	return queued
