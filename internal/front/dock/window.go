@@ -13,9 +13,11 @@ const (
 	sampleEvery = 8  // replies
 	tookOver    = 64 // requests, for their mean time
 
-	// The window seeks the size at which replies wait in the link for queueTime.
-	queueTime   = 4 * time.Millisecond
-	leastWindow = 4 * sampleEvery
+	// The window seeks the size at which replies wait in the link for queueTime. It shrinks only once none has been quick for standingTime:
+	// a machine whose host takes its cores delays many replies, but not all, and a smaller window would only leave its link idle.
+	standingTime = 30 * time.Millisecond
+	queueTime    = 4 * time.Millisecond
+	leastWindow  = 4 * sampleEvery
 
 	// Whatever the window, leastShare of the rate over meanTime may leave.
 	leastShare = 1.0 / 3
@@ -131,6 +133,9 @@ func (w *window) resize(replies int, now time.Duration) {
 	was := max(w.left, w.closedAfter)
 	queued := w.look(now)
 	if arrived := w.left - was; arrived > 0 && (now-w.heldAt < queueTime || w.free() < replies) {
-		w.size = max(leastWindow, w.size+min(float64(arrived), w.size)*min(1, max(-0.5, 1-queued.Seconds()/queueTime.Seconds())))
+		change := min(1, max(-0.5, 1-queued.Seconds()/queueTime.Seconds()))
+		if change > 0 || now-w.quickAt > standingTime {
+			w.size = max(leastWindow, w.size+min(float64(arrived), w.size)*change)
+		}
 	}
 }
