@@ -12,6 +12,7 @@ import (
 type table struct {
 	*flush.Table
 	traffic
+	upkeep
 	lent         bool        // its facts were read for another role
 	weight       int         // see weight.go; a lent one has none
 	padding      *padding    // nor has it this

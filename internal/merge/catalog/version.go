@@ -50,9 +50,14 @@ func ReadVersion(query Query, t *Table) (string, error) {
 }
 
 // RelationList returns the text of an array of t and its Relations.
-func (t *Table) RelationList() string {
+func (t *Table) RelationList() string { return t.listWith(t.Relations()) }
+
+// MemberList returns that of t and its Members.
+func (t *Table) MemberList() string { return t.listWith(t.Members) }
+
+func (t *Table) listWith(others []uint32) string {
 	oids := []string{strconv.Itoa(int(t.OID))}
-	for _, oid := range t.Relations() {
+	for _, oid := range others {
 		oids = append(oids, strconv.Itoa(int(oid)))
 	}
 	return "{" + strings.Join(oids, ",") + "}"

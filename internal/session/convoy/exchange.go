@@ -46,6 +46,8 @@ const (
 	timeEvery = plain.Moment(2 * time.Millisecond)
 	// settling is for how long after a change convoys parse anew. While changes keep coming, a kept copy would mostly be wasted.
 	settling = plain.Moment(20 * time.Millisecond)
+	// A read that costs more than its planning may have a plan from when its table was small. Its copy lasts for costlyLife.
+	planning, costlyLife = 200 * time.Microsecond, plain.Moment(time.Second)
 )
 
 // step is a message that the server has yet to answer.
@@ -159,7 +161,8 @@ func (t *trip) giveCopy(i int) {
 	}
 	k := t.driver.Copy(g.form)
 	g.copy = k
-	g.fresh = !k.Holds(g.form.CopyKey) || k.Desc == nil || !g.held.Covered || k.At <= t.servesSince(g) || t.left-plain.Moment(t.lane.shakenAt.Load()) < settling
+	g.fresh = !k.Holds(g.form.CopyKey) || k.Desc == nil || !g.held.Covered || k.At <= t.servesSince(g) || t.left-plain.Moment(t.lane.shakenAt.Load()) < settling ||
+		g.form.Cost() > planning && t.left-k.At > costlyLife
 	if g.fresh {
 		t.driver.Renew(k)
 		l.Send = wire.AppendParse(wire.AppendClose(l.Send, wire.KindStatement, k.Name), k.Name, g.form.SQL, g.form.Types)

@@ -1,15 +1,9 @@
 """A queue's table was empty when it was last analyzed, and has an index on the tenant beside its key. A backlog of 300,000 rows arrives.
 Each merged UPDATE .. WHERE id = .. AND tenant = .. now reads the tenant's whole backlog by the wrong index. Directly each reads one row.
 
-Under load, 1,000 updates a second at 2 ms fell to 150 at up to 3 s, and the form then mostly passed through. That lasts until the next ANALYZE.
+The case turns autovacuum off. Under load, 1,000 updates a second at 2 ms fell to 150 at up to 3 s, and the form then mostly passed through. That lasts until the next ANALYZE.
 
-Who meets it: a table of jobs or an outbox that is usually empty, or any new table, just as its backlog builds, with a driver that does not prepare.
-  Autovacuum ends it within about a minute, if it has a worker free. The case turns it off to stand for that minute.
 Control: the node sees its first update after the backlog has come, with the same statistics.
-Cause: merge/scope.go, flushSettings: a flush forces a generic plan, and its backend keeps that. With enable_seqscan off it uses an index, but on
-  an empty table any will do. A direct statement is planned for the table's present size. A slow flush rests the shape (shape.go) and drops no plan.
-Fix to consider: write a keyed statement so that only its unique key can be an index's condition, or drop a shape's plans when its time for a row
-  has risen many times over.
 Found by a model testing at the limits.
 """
 
@@ -30,6 +24,8 @@ def case(site):
         )
         client = endpoint.wire()
         update = lambda n: client.query(f"UPDATE {table} SET tries = tries + 1 WHERE id = {n} AND tenant = 1")
+        if endpoint is node and not CONTROL:
+            node.await_merge(lambda: update(0))
         for n in range(0 if CONTROL else 20):
             update(n)
         server.sql(f"INSERT INTO {table} SELECT generate_series(1, {BACKLOG}), 1")
@@ -40,7 +36,9 @@ def case(site):
         counts = lambda: server.sql(
             f"SELECT n_tup_upd, (SELECT sum(idx_tup_read) FROM pg_stat_user_indexes i WHERE i.relid = t.relid) FROM pg_stat_user_tables t WHERE relname = '{table}'"
         )[0]
-        until(lambda: int(counts()[0]) >= UPDATES, 20, 0.3)
+        if endpoint is node:
+            node.process.kill()  # its backends report their counts as they end
+        until(lambda: int(counts()[0]) >= UPDATES, 60, 0.1)
         return int(counts()[1]) // UPDATES, round(took * 1000, 1)
 
     direct, proxied = play(server, "direct_jobs"), play(node, "jobs")

@@ -6,13 +6,7 @@ before any page has left the list, and the next flush begins again. A row that i
 lock, which some flush nearly always has. With the default limit of 4 MB and work_mem = 64MB, 3,500 rows a second took the list from
 its limit of 512 pages to 20,000 in 40 s. The case uses a larger limit, so that a small index in memory is slow enough at a low rate.
 
-Who meets it: plain use, with a GIN index (jsonb, tsvector, trigrams) whose clean-up takes over 0.8 s, as on large or cold indexes.
-  Only VACUUM or autovacuum's ANALYZE ends it, which on a large table is hours away. The case turns autovacuum off to stand for that.
 Control: the same load on the same node, with the table in no-merge. The script also runs it directly.
-Cause: merge/batch/recover.go, Recover, with flush-statement-timeout. TooLong is taken to be the fault of the batch's size or of one row, so
-  the rows go again under the same timeout, and the table's other rows go on merging. Work that falls on whichever insert comes next never ends.
-Fix to consider: when a table's flushes time out again and again whatever their rows, let one run with no statement_timeout (lock_timeout
-  already bounds waits), or pass the table's rows through until one of them has been slow and has finished.
 Found by a model testing at the limits.
 """
 
