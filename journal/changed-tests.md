@@ -582,3 +582,6 @@ A model that did not write these read each against the old one. It did not run t
 | `wrong-killed-nodes-kernel-resends-a-commit-in-a-pause` lets `PAUSE` fail | **Weaker,** in step with the product, but only with 55000 that names the backend, and it must succeed afterwards. No row may be stored either way |
 | The test of orphans drops the idle transaction that was cleared; the seal's must outlast two runs | The first rule was reversed on purpose, and a case now shows the new one. The second is stricter |
 | `TestDefinitionsComeAndGoUnderLoad` lets each client get 55000 once, and connect again | It always let a client lose its own mark, which [is now refused](settings-in-doubt.md) in place of that. A rehearsal failed on that refusal. As strict on others' marks, and a refused use does not count |
+| `TestDefinitionsComeAndGoUnderLoad` takes only the 55000 that says "may have lost a setting", and dials the spare client ahead | Stricter. A use may now fail only as it can directly in a race with the `DROP` |
+| `TestDDLKeepsNoMemory` samples the heap just after the memo of the catalog's answers has been emptied | As strict: 8 KiB for each change, over 100 in place of 60. The memo is emptied every 10 s by design, and made a sawtooth of 3 MB. A diff of two heap profiles had 96% of a tooth in the readings of tables |
+| `TestListenerIsToldWhenItsOwnBackendSendsTooMany` runs on a node without a state folder | As strict there. With a disk the listener now gets all, which a case shows |

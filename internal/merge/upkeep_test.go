@@ -29,9 +29,9 @@ func TestDeferredWorkIsDoneAfterFewTimeouts(t *testing.T) {
 func TestStallsAndLargeBatchesMakeNoRowPassThrough(t *testing.T) {
 	const limit = 800 * time.Millisecond
 	var stalled, large upkeep
-	for i := range time.Duration(20) {
-		stalled.noteTimeout(1, true, limit, time.Hour+i*time.Millisecond)
-		large.noteTimeout(smallFlush+1, false, limit, time.Hour+i*limit)
+	for i := range 20 {
+		stalled.noteTimeout(1, true, limit, time.Hour+time.Duration(i)*time.Millisecond)
+		large.noteTimeout(smallFlush+1, false, limit, time.Hour+time.Duration(i)*limit)
 	}
 	if stalled.makesWay(0) || large.makesWay(0) {
 		t.Errorf("rows pass through after one stall: %v; after large batches: %v", stalled.makesWay(0), large.makesWay(0))

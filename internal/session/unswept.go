@@ -60,7 +60,7 @@ func (s *session) refusesLost(v *plain.Verdict) bool {
 		return false
 	}
 	e := wire.Errorf("55000", "pgcarpool may have lost a setting that this statement reads")
-	e.Hint = "A function or a domain was changed during one of this session's transactions, and may have made it. Connect again."
+	e.Hint = "A definition, such as a function, a view or a trigger, was changed during one of this session's transactions, and may have made it. Connect again."
 	s.link.Fail(e)
 	return true
 }

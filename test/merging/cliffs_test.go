@@ -279,9 +279,10 @@ func TestSlowStudyTimesOutNoRow(t *testing.T) {
 	})
 }
 
+// The node remembers the catalog's answers, up to 8 MiB, until a study finds them 10 s old. So each sample follows one that has.
 func TestDDLKeepsNoMemory(t *testing.T) {
 	t.Parallel()
-	const changes = 60
+	const changes, memoLasts = 100, 10 * time.Second
 	var columns []string
 	for i := range 40 {
 		columns = append(columns, fmt.Sprintf("c%d int DEFAULT %[1]d CHECK (c%[1]d >= 0)", i))
@@ -289,7 +290,10 @@ func TestDDLKeepsNoMemory(t *testing.T) {
 	s := newStage(t, harness.Newest(t), []string{"CREATE TABLE t (k int, " + strings.Join(columns, ", ") + ")"}, append([]string{"--pprof"}, fewBackends...)...)
 	c, row := s.crowd(s.proxied(), 20), numbered("INSERT INTO t (k) VALUES ($1)")
 	heapAfterChanges := func() int {
-		for range changes {
+		for i := range changes {
+			if i == changes-1 {
+				time.Sleep(memoLasts) // the stimulus
+			}
 			s.admin(fmt.Sprint("ALTER TABLE t ALTER c0 SET DEFAULT ", s.rowsMade.Load()))
 			c.warm(row)
 			expectCodes(t, c.send(40, row), nil)
@@ -298,8 +302,9 @@ func TestDDLKeepsNoMemory(t *testing.T) {
 		return s.proxy.LiveHeap(t)
 	}
 	before := heapAfterChanges()
-	if kept := (heapAfterChanges() - before) / changes; kept > 8<<10 {
-		t.Errorf("each change keeps %d bytes", kept)
+	kept := (heapAfterChanges() - before) / changes
+	if t.Logf("each change keeps %d bytes", kept); kept > 8<<10 {
+		t.Error("that is too much")
 	}
 }
 

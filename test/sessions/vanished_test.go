@@ -3,6 +3,7 @@ package sessions
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -137,17 +138,20 @@ func TestDefinitionsComeAndGoUnderLoad(t *testing.T) {
 				var uses atomic.Int64
 				for i := range 6 {
 					own := fmt.Sprint("client", i)
-					client := s.proxied.With("application_name", own).Dial(t)
+					client, spare := s.proxied.With("application_name", own).Dial(t), s.proxied.With("application_name", own).Dial(t)
 					clients.Go(func() {
-						for refused := false; !done.Load() && !t.Failed(); {
-							if client.Query(c.use).Failed() {
+						for !done.Load() && !t.Failed() {
+							if used := client.Query(c.use); used.Failed() {
+								if !slices.Contains([]string{"42883", "42P01", "XX000"}, used.Code()) { // what a race with the DROP gives directly
+									t.Errorf("%s got:\n%v", own, used)
+								}
 								continue
 							}
 							uses.Add(1)
 							replies := client.Query("SELECT coalesce(nullif(current_setting('app.passing', true), ''), '" + own + "')")
-							if replies.Code() == "55000" && !refused { // the name is new to the node only once
+							if replies.Code() == "55000" && strings.Contains(replies.String(), "may have lost a setting") && spare != nil { // the name is new to the node only once
 								client.Close()
-								client, refused = s.proxied.With("application_name", own).Dial(t), true
+								client, spare = spare, nil
 								uses.Add(-1)
 							} else if !slices.Equal(replies.Rows(), []string{own}) {
 								t.Errorf("%s got:\n%v", own, replies)
