@@ -32,6 +32,12 @@ var elementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 // Functions adds those that a key stands for.
 func (w Watch) Functions(k Key) { w.key("pg_proc", "pro", k, "") }
 
+// FunctionsOnPath adds those of a name in the schemas of the search path.
+func (w Watch) FunctionsOnPath(name string) {
+	w.add(selection{"pg_proc", "proname", " AND pronamespace OPERATOR(pg_catalog.=) ANY (ARRAY(SELECT oid FROM pg_catalog.pg_namespace" +
+		" WHERE nspname OPERATOR(pg_catalog.=) ANY (pg_catalog.current_schemas(true))))"}, name)
+}
+
 // Relations adds those that a key stands for.
 func (w Watch) Relations(k Key) {
 	w.key("pg_class", "rel", k, " AND relpersistence OPERATOR(pg_catalog.<>) 't'")

@@ -91,20 +91,20 @@ func resolveOnce(b *flush.Backend, r recent, ask *catalog.Ask) (*catalog.Names, 
 // resolve answers ask, and returns a condition under which the answer holds.
 func resolve(b *flush.Backend, recent catalog.Query, ask *catalog.Ask) (*catalog.Names, string, error) {
 	names, err := catalog.Resolve(recent, ask)
-	if err != nil || names.Digest(ask) == "" {
+	if err != nil || len(names.Digest(ask)) == 0 {
 		return names, "", err
 	}
 	if names, err = catalog.Resolve(b.Query, ask); err != nil { // what there is to watch may have changed
 		return nil, "", err
 	}
 	digest := names.Digest(ask)
-	if digest == "" {
+	if len(digest) == 0 {
 		return names, "", nil
 	}
-	before, err := b.Evaluate(digest)
+	condition, err := digest.Condition(b)
 	if err != nil {
 		return nil, "", err
 	}
 	names, err = catalog.Resolve(b.Query, ask) // this answer is no older than the digest
-	return names, digest + " OPERATOR(pg_catalog.=) " + sqltext.QuoteLiteral(before), err
+	return names, condition, err
 }

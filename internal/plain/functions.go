@@ -10,16 +10,23 @@ import (
 // FunctionName stands for all overloads.
 type FunctionName struct{ schema, name string }
 
-// Functions yields each function of the database's own that the statement may run, and perhaps of some namesakes.
-func (v *Verdict) Functions() iter.Seq[FunctionName] {
-	return func(yield func(FunctionName) bool) {
+// Definitions yields each function of the database's own that the statement may run, and perhaps of some namesakes.
+func (v *Verdict) Definitions() iter.Seq[*catalog.Function] {
+	return func(yield func(*catalog.Function) bool) {
 		for _, o := range v.objects {
 			for _, f := range o.functions {
-				if !f.BuiltIn && f.Language != "c" && !yield(FunctionName{f.Schema, f.Name}) {
+				if !f.BuiltIn && f.Language != "c" && !yield(f.Function) {
 					return
 				}
 			}
 		}
+	}
+}
+
+// Functions yields their names.
+func (v *Verdict) Functions() iter.Seq[FunctionName] {
+	return func(yield func(FunctionName) bool) {
+		v.Definitions()(func(f *catalog.Function) bool { return yield(FunctionName{f.Schema, f.Name}) })
 	}
 }
 

@@ -13,11 +13,33 @@ import (
 // FirstUserOID is the lowest OID of an object that is not built in.
 const FirstUserOID = 16384
 
-// Digest returns a SQL expression whose text changes when any domain, function
-// or operator that n depends on does, when one gains an overload, or when a name
+// Digest is SQL expressions, each of which may also be a list of several.
+type Digest []string
+
+// Condition returns one that holds while they keep their present values.
+func (d Digest) Condition(s Server) (string, error) {
+	var terms []string
+	for _, part := range d {
+		terms = append(terms, "pg_catalog.concat("+part+")")
+	}
+	text, err := s.Evaluate("pg_catalog.to_json(ARRAY[" + strings.Join(terms, ", ") + "])")
+	if err != nil {
+		return "", err
+	}
+	var values []string
+	err = decode([]byte(text), &values)
+	for i, value := range values {
+		terms[i] += " OPERATOR(pg_catalog.=) " + sqltext.QuoteLiteral(value)
+	}
+	return strings.Join(terms, " AND "), err
+}
+
+// Digest returns one that changes when any domain, function
+// or operator that n depends on does, when one gains an overload that its name could mean, or when a name
 // comes to mean another type, sequence, constraint, schema, enum value or search configuration.
 // Such DDL neither locks nor invalidates a table. It is empty if there are none.
-func (n *Names) Digest(ask *Ask) string {
+func (n *Names) Digest(ask *Ask) Digest {
+	watch := catalog.Watch{}
 	var domains, enums, functions, schemas []string
 	for _, t := range n.Types {
 		if t.Kind == KindDomain {
@@ -28,22 +50,29 @@ func (n *Names) Digest(ask *Ask) string {
 		}
 	}
 	for _, f := range n.Functions {
-		if !f.BuiltIn || f.Effect() != Clock && slices.Contains(ask.Spelled, f.Asked) {
+		switch {
+		case !f.BuiltIn && (f.Asked == "" || f.Types[0] == triggerOID): // no statement spells it
+			watch.Functions(catalog.ByOID(f.OID))
+		case !f.BuiltIn || f.Effect() != Clock && slices.Contains(ask.Spelled, f.Asked):
 			functions = append(functions, f.Name)
+			if watch.FunctionsOnPath(f.Name); f.Stored && !f.BuiltIn {
+				watch.Functions(catalog.ByName(f.Schema, f.Name))
+			}
 		}
 	}
 	for _, f := range ask.Functions {
 		functions = append(functions, f.Name)
 		if f.Schema != "" {
 			schemas = append(schemas, f.Schema)
+			watch.Functions(catalog.ByName(f.Schema, f.Name))
+		} else {
+			watch.FunctionsOnPath(f.Name)
 		}
 	}
 
-	watch := catalog.Watch{}
 	watch.Add("pg_type", "oid", domains...)
 	watch.Add("pg_constraint", "contypid", domains...)
 	watch.Add("pg_enum", "enumtypid", enums...)
-	watch.Add("pg_proc", "proname", functions...)
 	watch.Add("pg_operator", "oprname", ask.Operators...)
 	parts := watch.SQL()
 	if ask.Strings && slices.ContainsFunc(functions, func(name string) bool { return strings.HasSuffix(name, "to_tsvector") }) {
@@ -70,13 +99,10 @@ func (n *Names) Digest(ask *Ask) string {
 	}
 	for _, name := range ask.TypeNames {
 		if n.TypeNames[name] >= FirstUserOID {
-			parts = append(parts, fmt.Sprintf("pg_catalog.to_regtype(%s)::pg_catalog.oid, ' '", sqltext.QuoteLiteral(name)))
+			parts = append(parts, fmt.Sprintf("pg_catalog.to_regtype(%s)::pg_catalog.oid", sqltext.QuoteLiteral(name)))
 		}
 	}
-	if len(parts) == 0 {
-		return ""
-	}
-	return "pg_catalog.concat(" + strings.Join(parts, ", ") + ")"
+	return parts
 }
 
 // namesIn returns an expression that changes with the full name of anything on which a row of a catalog depends.

@@ -103,6 +103,10 @@ type Table struct {
 	Extensions     []string       // that have its access method, or the operator classes of its indexes and partition keys
 	Casts          string         // see SameCasts
 
+	// From Prove, if the statement runs code:
+	Kept  []Kept `json:"-"`
+	Setup string `json:"-"` // the other roles and search paths under which that may run
+
 	Obstacles []string // why no insert may merge
 
 	Columns     []Column

@@ -22,6 +22,7 @@ func (p *program) noteRun(s *step) {
 	}
 	for _, t := range p.tables {
 		p.backend.ran.unchecked[t] = struct{}{}
+		p.backend.ran.join(t)
 	}
 	p.noted = true
 }

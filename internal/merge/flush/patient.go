@@ -42,6 +42,9 @@ func (b *Backend) FlushPatiently(job *Job, w Waiter) Result {
 			result = try(false, w.LockTimeout)
 		}
 	}
+	if job.Units && result.End != batch.Committed { // a table may have joined without its check
+		b.ran.since = 0
+	}
 	result.OutlastedClient = w.TransactionTimeout != "" && result.End == batch.RolledBack && wire.HasCode(result.Err, codeTransactionTimeout)
 	return result
 }

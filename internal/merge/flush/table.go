@@ -98,22 +98,30 @@ const codeCheckFailed = "22P02"
 
 const whyChecked = "the table changed or was analyzed, so this batch will be sent again"
 
+// refutes reports whether a check's error shows that its facts do not hold. So does a name that is gone, or a right.
+func refutes(err error) bool {
+	e, refused := wire.Refusal(err)
+	return refused && (e.Code == codeCheckFailed || inClass(e, classSchema, classSyntaxOrAccess))
+}
+
 // failUnless returns an expression that is true if condition is, and otherwise raises codeCheckFailed.
 func failUnless(condition, why string) string {
 	return fmt.Sprintf("(CASE WHEN %s THEN '1' ELSE 'pgcarpool: %s' END)::pg_catalog.int4::pg_catalog.bool", condition, why)
 }
 
 // Weight estimates its bytes.
-func (t *Table) Weight() int { return t.facts.Weight() + len(t.check.SQL) + 2*len(t.checkedReport) }
+func (t *Table) Weight() int {
+	return t.facts.Weight() + len(t.check.SQL) + 2*len(t.checkedReport) + len(t.condition) + len(t.reach.SQL)
+}
 
 // NewTable returns the Table for facts that were read at the given time.
 func NewTable(id Identity, facts *catalog.Table, read time.Duration) *Table {
 	t := &Table{facts: facts, runsCode: id.RunsCode, lasting: id.Lasting, notifies: id.Notifies, condition: cmp.Or(id.Condition, "true")}
-	t.lookable, t.reach = newLookable(id, facts), newReach(t)
 	t.verified.Store(int64(read))
 	// Each search_path gets its own statement, which the server would otherwise plan again at each change of it.
 	database := fmt.Sprintf("%s -- %x", failUnless(facts.SameCasts()+" AND "+facts.SameDecoding()+" AND "+facts.SameDefaults(), whyChecked), xxhash.Sum64String(facts.Context()))
 	t.databaseCheck, t.checkedReport = "SELECT WHERE "+database, report.SQL+" AND "+database
+	t.lookable, t.reach = newLookable(id, t), newReach(t)
 	var relations []string
 	for _, oid := range facts.Relations() {
 		relations = append(relations, plan.Regclass(oid))
@@ -282,7 +290,7 @@ func (b *Backend) stamp(tables []*Table, now time.Duration) *failure {
 		return nil
 	}
 	if failure := p.runHarmless(); failure != nil {
-		if wire.HasCode(failure.err, codeCheckFailed) {
+		if failure.step.role == forCheck && refutes(failure.err) {
 			failure.err = ErrStale
 		}
 		return failure
@@ -308,15 +316,14 @@ func (b *Backend) checkFailed(at *step, err error) error {
 	switch {
 	case at.testsSequences && wire.HasCode(err, codeUnplaced):
 		return ErrUnplaced
-	case !wire.HasCode(err, codeCheckFailed):
+	case !refutes(err), at.testsSequences && !wire.HasCode(err, codeCheckFailed):
 		return err
 	case at.testsSequences:
 		return ErrNearEnd
 	}
 	t := at.table
-	if t.epoch.Add(1); t.runsCode { // its rows may have made plans under a change that does not last
-		b.ran.since = 0
-	}
+	t.epoch.Add(1)
+	b.distrustPlans(t)
 	if there := b.prepared[&t.check]; there != nil && !there.stood {
 		return ErrChanging
 	}

@@ -2,6 +2,7 @@ package flush
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -17,14 +18,16 @@ import (
 // heard of any since its last. So if its looks have been quiet since some time, and a check of a table has begun after that and
 // passed, on whichever backend, that table's version still holds. Any other's is compared. What can change without DDL is tested in either case.
 //
-// A look that fails does not say for which table, so those then have their own checks for a while. See journal/shared-queue.md.
+// The tables for which a look has failed have their own checks for a while, which tell why. See journal/shared-queue.md and journal/tenants-with-code.md.
 
 const (
 	// A look costs as much as so many checks.
 	minLookedTables = 4
 	// That of a table with more relations would cost too much after each ANALYZE of another.
 	maxLookedRelations = 16
-	ownChecksLast      = time.Second
+	// Among many tables with code, one with fewer rows in a flush is not worth a stamp.
+	minStampedRows = 8
+	ownChecksLast  = time.Second
 	// Where relations change all the time, as temporary tables do, stamps are cheaper. So a backend pauses its looks once
 	// it has had so many more that were not quiet than that were.
 	maxNoise, noisePause = 8, 10 * time.Second
@@ -47,45 +50,62 @@ type looks struct {
 	// A look ahead of the rows has a snapshot from before what it hears of, so it must not keep that from the one behind them.
 	ahead, behind series
 	noise         int
+	noisyTill     moment
 	pausedTill    moment
 }
 
-var tablesLook = Statement{
-	SQL: "SELECT quiet FROM (SELECT " + catalog.QuietSQL + " AS quiet OFFSET 0) AS heard WHERE " + failUnless(catalog.AllHoldSQL, whyChecked),
-	Params: []uint32{pgtype.OIDOID, pgtype.TextOID, pgtype.TextArrayOID, pgtype.TextArrayOID, pgtype.TextArrayOID, pgtype.OIDArrayOID,
-		pgtype.TextArrayOID, pgtype.BoolArrayOID, pgtype.BoolArrayOID, pgtype.BoolArrayOID},
-}
+var (
+	lookParams = []uint32{pgtype.OIDOID, pgtype.TextOID, pgtype.TextArrayOID, pgtype.TextArrayOID, pgtype.TextArrayOID, pgtype.OIDArrayOID,
+		pgtype.TextArrayOID, pgtype.BoolArrayOID, pgtype.BoolArrayOID, pgtype.BoolArrayOID}
+	tablesLook    = Statement{SQL: "SELECT quiet FROM (SELECT " + catalog.QuietSQL + " AS quiet OFFSET 0) AS heard WHERE " + failUnless(catalog.AllHoldSQL, whyChecked), Params: lookParams}
+	changedTables = Statement{SQL: "SELECT place FROM (SELECT false AS quiet) AS heard, LATERAL (" + catalog.ChangedSQL + ") AS changed", Params: lookParams}
+)
 
 // lookable is what a look needs of a table.
-type lookable struct{ relations, name, setting, condition string }
+type lookable struct {
+	relations, name, setting string
+	terms                    []term
+}
 
 // newLookable returns nil for a table that needs its own check.
-func newLookable(id Identity, facts *catalog.Table) *lookable {
-	if id.RunsCode || facts.ColumnGrants || len(facts.PolicyRoles) > 0 || len(facts.Relations()) > maxLookedRelations {
+func newLookable(id Identity, t *Table) *lookable {
+	facts := t.facts
+	if facts.ColumnGrants || len(facts.PolicyRoles) > 0 || len(facts.Relations()) > maxLookedRelations {
 		return nil
 	}
-	l := &lookable{relations: facts.RelationList(), name: id.Name.String(), setting: facts.Setting()}
-	if id.Condition != "" {
-		l.condition = "SELECT WHERE " + failUnless(id.Condition, whyChecked)
+	l := &lookable{relations: facts.RelationList(), setting: facts.Setting(), terms: append([]term{{sql: t.databaseCheck}}, termsOf(id.Condition)...)}
+	if id.Name.Name != "" {
+		l.name = id.Name.String()
 	}
 	return l
 }
 
-// divide returns the tables that one look can check, and the others.
+// mayLook reports whether a look could suit the flush.
+func (p *program) mayLook() bool {
+	b := p.backend
+	return b.patient == nil && (p.isWide() || b.ran.hasMetMany() && !p.job.Leads && len(p.rows) < minStampedRows*len(p.tables))
+}
+
+// divide returns the tables that one look can check, and the others. The check of a table with code takes milliseconds to plan,
+// and is planned anew whenever any function changes. So a backend that meets many such tables looks at even one.
 func (b *Backend) divide(tables []*Table) (looked, others []*Table) {
-	now := momentOf(time.Now())
-	if len(tables) < minLookedTables || now < b.looks.pausedTill {
+	now, least := momentOf(time.Now()), minLookedTables
+	many := b.ran.hasMetMany() && slices.ContainsFunc(tables, func(t *Table) bool { return t.runsCode })
+	if many {
+		least = 1
+	}
+	if len(tables) < least || now < b.looks.pausedTill || now < b.looks.noisyTill && !many {
 		return nil, tables
 	}
 	for _, t := range tables {
-		if t.lookable != nil && int64(now) >= t.ownChecksTill.Load() && b.mayCompare(t) &&
+		if t.lookable != nil && (many || !t.runsCode) && int64(now) >= t.ownChecksTill.Load() && b.mayCompare(t) &&
 			(looked == nil || t.lookable.setting == looked[0].lookable.setting) {
 			looked = append(looked, t)
 		} else {
 			others = append(others, t)
 		}
 	}
-	if len(looked) < minLookedTables {
+	if len(looked) < least {
 		return nil, tables
 	}
 	return looked, others
@@ -105,12 +125,12 @@ func (p *program) lookAtTables(s *series, tables []*Table) {
 		return
 	}
 	b, at := p.backend, step{role: forTables}
-	asked := map[string]bool{"": true}
+	asked := map[term]bool{}
 	for _, t := range tables {
-		for _, sql := range [...]string{t.databaseCheck, t.lookable.condition} {
-			if !asked[sql] {
-				asked[sql] = true
-				p.query(b.constant(sql), at)
+		for i, term := range t.lookable.terms {
+			if !asked[term] {
+				asked[term] = true
+				p.test(term, step{role: forTables, term: &t.lookable.terms[i]})
 			}
 		}
 	}
@@ -129,6 +149,15 @@ func (p *program) lookAtTables(s *series, tables []*Table) {
 		}
 		return nil
 	}
+	file := 2
+	if s == &b.looks.ahead {
+		file = 3
+	}
+	p.askOfTables(&tablesLook, at, tables, file, since)
+}
+
+// askOfTables queues a statement with lookParams. The backend's looks have been quiet since some time, unless that is zero.
+func (p *program) askOfTables(statement *Statement, at step, tables []*Table, file int, since moment) {
 	texts := func(of func(*Table) string) []byte {
 		return arrayOf(tables, pgtype.TextOID, func(dst []byte, t *Table) []byte { return append(dst, of(t)...) })
 	}
@@ -140,11 +169,7 @@ func (p *program) lookAtTables(s *series, tables []*Table) {
 			return append(dst, 0)
 		})
 	}
-	file := 2
-	if s == &b.looks.ahead {
-		file = 3
-	}
-	p.query(&tablesLook, at, appendInt32(nil, file), []byte(tables[0].lookable.setting),
+	p.query(statement, at, appendInt32(nil, file), []byte(tables[0].lookable.setting),
 		texts(func(t *Table) string { return t.lookable.relations }),
 		texts(func(t *Table) string { return t.facts.Version }),
 		texts(func(t *Table) string { return t.lookable.name }),
@@ -167,18 +192,37 @@ func (l *looks) count(quiet bool, now moment) {
 	if quiet {
 		l.noise = max(0, l.noise-1)
 	} else if l.noise++; l.noise == maxNoise {
-		l.noise, l.pausedTill = 0, max(l.pausedTill, now+noisePause)
+		l.noise, l.noisyTill = 0, now+noisePause
 	}
 }
 
-// lookFailed has some tables use their own checks, and the backend too unless it is one of them that has changed.
-func (b *Backend) lookFailed(tables []*Table, err error) {
-	now := momentOf(time.Now())
-	for _, t := range tables {
-		t.ownChecksTill.Store(int64(now + ownChecksLast))
-	}
+// lookFailed returns those of some tables for which their look may have failed, and has them use their own checks.
+// So does the backend, unless it is one of them that has changed.
+func (b *Backend) lookFailed(tables []*Table, f *failure) (suspects []*Table) {
 	b.looks.ahead, b.looks.behind = series{}, series{} // what it has heard is lost
-	if !wire.HasCode(err, codeCheckFailed) {           // as without the right to one of its functions
-		b.looks.pausedTill = now + noisePause
+	b.distrustPlans(tables...)
+	switch p := &b.program; {
+	case f.step.term != nil && refutes(f.err):
+		suspects = slices.DeleteFunc(slices.Clone(tables), func(t *Table) bool { return !slices.Contains(t.lookable.terms, *f.step.term) })
+	case wire.HasCode(f.err, codeCheckFailed):
+		p.begin()
+		p.askOfTables(&changedTables, step{onRow: func(p *program, _ *step) error {
+			place, ok := int32At(p.values, 0)
+			if !ok || place < 1 || place > len(tables) {
+				return errMismatch
+			}
+			suspects = append(suspects, tables[place-1])
+			return nil
+		}}, tables, 0, 0)
+		p.runHarmless() // if that fails, the next look does too
+	default: // as without the right to one of its functions
+		b.looks.pausedTill = momentOf(time.Now()) + noisePause
 	}
+	if suspects == nil {
+		suspects = tables
+	}
+	for _, t := range suspects {
+		t.ownChecksTill.Store(int64(momentOf(time.Now()) + ownChecksLast))
+	}
+	return suspects
 }

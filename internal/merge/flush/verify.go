@@ -100,8 +100,13 @@ func (b *Backend) doubted(tables, locked []*Table, now time.Duration) (doubted [
 	case b.lost:
 		return nil, failure.err
 	case failure.step.role == forTables:
-		b.lookFailed(looked, failure.err)
-		fallthrough
+		suspects := b.lookFailed(looked, failure)
+		rest := slices.DeleteFunc(slices.Clone(tables), func(t *Table) bool { return slices.Contains(suspects, t) })
+		if b.lost || len(suspects) == len(looked) {
+			return tables, nil
+		}
+		doubted, err = b.doubted(rest, slices.DeleteFunc(slices.Clone(locked), func(t *Table) bool { return slices.Contains(suspects, t) }), now)
+		return append(doubted, suspects...), err
 	default:
 		return tables, nil
 	}
