@@ -22,6 +22,9 @@ type table struct {
 	lockedTill   instant // a check has lately waited for it in vain
 	soloFullTill instant // see soloPatience
 
+	lastRow instant // while it SpoilsPlans
+	rowGap  instant // between its rows then, on average
+
 	gathering instant // for how long the rows of its last flush did
 
 	// Guarded by checks.mu:
@@ -33,6 +36,20 @@ type table struct {
 const nearEndLasts = time.Second
 
 func (t *table) nearEnd(now time.Duration) bool { return now < t.nearEndTill.load() }
+
+// With so short a gap between a table's rows, they share flushes.
+const companyGap = 4 * time.Millisecond
+
+// isTooSeldom takes a row, and reports whether it would spoil a backend's plans without company to pay for that.
+func (t *table) isTooSeldom(now time.Duration) bool {
+	if !t.SpoilsPlans(now) {
+		return false
+	}
+	gap := (3*t.rowGap.load() + min(max(0, now-t.lastRow.load()), 16*companyGap)) / 4
+	t.lastRow.store(now)
+	t.rowGap.store(gap)
+	return gap > companyGap
+}
 
 // record notes why a check has failed.
 func (t *table) record(err error, now time.Duration) {

@@ -62,6 +62,7 @@ type Table struct {
 	largeTill      atomic.Int64  // soon after its last large flush
 	shunTill       atomic.Int64  // a sequence has been found locked, which its functions may not need
 	skipsLocksTill atomic.Int64  // see reach.go
+	spoilsTill     atomic.Int64  // see noteSpoilers
 	crowded        atomic.Int32  // see crowdedFlushes
 }
 
