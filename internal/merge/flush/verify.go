@@ -106,7 +106,7 @@ func (b *Backend) doubted(tables, locked []*Table, now time.Duration) (doubted [
 			return tables, nil
 		}
 		doubted, err = b.doubted(rest, slices.DeleteFunc(slices.Clone(locked), func(t *Table) bool { return slices.Contains(suspects, t) }), now)
-		return append(doubted, suspects...), err
+		return slices.DeleteFunc(slices.Clone(tables), func(t *Table) bool { return slices.Contains(rest, t) && !slices.Contains(doubted, t) }), err
 	default:
 		return tables, nil
 	}
