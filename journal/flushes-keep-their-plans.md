@@ -21,7 +21,7 @@ It then planned and stamped all of its tables again. With nine triggers among 36
 | Keep the rule, but compare a digest of the whole catalog in place of each drop | Judged on paper. New clients come with nearly every flush of a start, and the digest grows with the roles |
 | A digest of roles for each table, and nothing more | Wrong. Grant `BYPASSRLS`, let a new table plan a shared function, and revoke it: the first table's digest holds again. `TestFlushKeepsNoPlanFromWhileItsRoleHadARight` |
 | That, and a drop whenever a table is new to a backend | Right, but a start costs a drop for each table and backend |
-| **That, and a new table joins only while the checks of those before it pass** | Chosen. It costs one round trip, and no plan |
+| **That, and a new table joins only while the checks of those before it pass** | Chosen. It costs one round trip, and no plan. [Later](tenants-with-code.md) only of those whose plans it could meet |
 
 A rule that let most functions serve all zones was built and taken out. It listed what *can* hold a zone, and such lists have failed here before. This one did too: a second reader found that PostgreSQL 18 folds `timestamptz '..+00' AT TIME ZONE 'IST'` under the session's zone,
 and that syntax is no call. With that on the list 72 other bodies held, but the next miss would again store a wrong value in silence. A list of what *cannot* seemed to need the type of each constant, and [came later](triggers-for-all-zones.md).

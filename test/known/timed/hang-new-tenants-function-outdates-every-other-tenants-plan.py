@@ -4,18 +4,7 @@ again, and the flush backends are closed. So a sign-up stalls everybody, and a m
 With pgbench, 60 tenants at 1,500 rows a second and ten replaced functions a second, the node did 110 to 180 rows a second, and the mean wait rose
 from 3 ms to 4 s within 6 s. Direct clients kept 1,500 and 1 ms.
 
-Who meets it: a schema for each tenant, with any trigger, default or check that calls the tenant's own function, at each sign-up and each migration.
-
-Control: the same sign-ups, but the new tenants' function has another name. No plan goes stale, and six to ten times as many rows are stored. That is
-still an eighth of the usual rate, probably since any new function makes each backend drop its plans; so the verdict counts studies.
-
-Cause: Names.Digest (internal/merge/catalog/digest.go) watches pg_proc by bare name, in every schema, for each function that is not built in,
-also for one that a trigger or a stored expression reaches by its OID and no statement spells. So each table's check holds the xmin of all n copies
-(which also makes each check cost n). When it fails, Backend.vouchForCode (flush/code.go) takes the table's own code for replaced, and loses the backend.
-
-Fix to consider: watch a stored call by its OID, and a spelled one by its name within its schema or the scope's path. Only a pathless plan needs
-all schemas, and that has NoNamesakes.
-
+Control: the same sign-ups, but the new tenants' function has another name.
 Found by a model testing tenants and bad rows.
 """
 

@@ -3,18 +3,7 @@ finds that tenant's plan stale. Each of its rows joins the shared queue, rolls t
 of OTHER tenants replayed alone. Dozens of backends are closed and opened. All answers are right, but every tenant is slow: with pgbench,
 100 tenants and 400 clients fell from 36,000 rows a second to 7,400 and then 13,600, and their mean wait rose from 10 ms to 53 and 29.
 
-Who meets it: a database with a schema for each tenant, when a tenant is deleted, archived or suspended before its clients have stopped.
-
 Control: only the tenant's table is dropped. One flush rolls back, and the others lose nothing.
-
-Cause: the check in NewTable (internal/merge/flush/table.go) and AllHoldSQL (catalog/together.go) call has_schema_privilege with the
-schema's NAME, and to_regclass with a qualified name. Those raise 3F000 or 42501 instead of the check's own 22P02. Backend.stamp and
-checkFailed take only 22P02 for ErrStale, so the table stays usable until its verdict's lifetime ends. program.diagnose (flush/diagnose.go)
-then calls the error of a forCheck step a BadRow with the whole flush as its range, and batch.Recover ends with all of a group Alone.
-
-Fix to consider: any error of class 3F or 42 in a table's check makes that table stale, and a failure of a forCheck step blames only
-its own table's rows. Test the schema by its OID, and ahead of to_regclass.
-
 Found by a model testing tenants and bad rows.
 """
 

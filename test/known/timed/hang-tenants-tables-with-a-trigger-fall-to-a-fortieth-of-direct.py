@@ -1,13 +1,7 @@
 """Each of 1,000 tenants has a table with a trigger that only lowers a name, and 48 clients insert at random. The inserts merge, and stay at about
 300 rows/s where direct clients get 12,000, the same node with no-merge 1,800, and the same tables without the trigger 11,000. There is no DDL and no fault.
 
-Who meets it: a schema for each tenant, with any trigger that merges. At 200 tables the rate is already a fifth of direct.
 Control: the tables have no trigger.
-Cause: Backend.plansServe in internal/merge/flush/code.go. Whenever a flush has a table that is not yet among ranCode.makers, Doubted runs the check of
-every maker again, each as its own statement, since a table with code is not lookable. That set has no bound, so n tables cost each backend n*n/2 checks,
-and it starts afresh each minute (longestLife). Past 3,072 statements (maxWeight) makers' checks are evicted too, which drops all plans and stamps.
-A build without that test reached 3,900 rows/s in 15 s, and was still rising.
-Fix to consider: bound the makers (past a few dozen, dropping the plans is cheaper), or show by one look that nothing has changed since the oldest plan.
 Found by a model filling the node's bounds.
 """
 
