@@ -40,7 +40,7 @@ func (d Digest) Condition(s Server) (string, error) {
 // Such DDL neither locks nor invalidates a table. It is empty if there are none.
 func (n *Names) Digest(ask *Ask) Digest {
 	watch := catalog.Watch{}
-	var domains, enums, functions, schemas []string
+	var domains, enums []string
 	for _, t := range n.Types {
 		if t.Kind == KindDomain {
 			domains = append(domains, strconv.Itoa(int(t.OID)))
@@ -49,27 +49,7 @@ func (n *Names) Digest(ask *Ask) Digest {
 			enums = append(enums, strconv.Itoa(int(t.OID)))
 		}
 	}
-	for _, f := range n.Functions {
-		switch {
-		case !f.BuiltIn && (f.Asked == "" || f.Types[0] == triggerOID): // no statement spells it
-			watch.Functions(catalog.ByOID(f.OID))
-		case !f.BuiltIn || f.Effect() != Clock && slices.Contains(ask.Spelled, f.Asked):
-			functions = append(functions, f.Name)
-			if watch.FunctionsOnPath(f.Name); f.Stored && !f.BuiltIn {
-				watch.Functions(catalog.ByName(f.Schema, f.Name))
-			}
-		}
-	}
-	for _, f := range ask.Functions {
-		functions = append(functions, f.Name)
-		if f.Schema != "" {
-			schemas = append(schemas, f.Schema)
-			watch.Functions(catalog.ByName(f.Schema, f.Name))
-		} else {
-			watch.FunctionsOnPath(f.Name)
-		}
-	}
-
+	functions, schemas := n.watchFunctions(watch, ask)
 	watch.Add("pg_type", "oid", domains...)
 	watch.Add("pg_constraint", "contypid", domains...)
 	watch.Add("pg_enum", "enumtypid", enums...)
@@ -103,6 +83,31 @@ func (n *Names) Digest(ask *Ask) Digest {
 		}
 	}
 	return parts
+}
+
+// watchFunctions returns the names of those that a statement may spell, and the schemas that it does.
+func (n *Names) watchFunctions(watch catalog.Watch, ask *Ask) (functions, schemas []string) {
+	for _, f := range n.Functions {
+		switch {
+		case !f.BuiltIn && (f.Asked == "" || f.Types[0] == triggerOID): // no statement spells it
+			watch.Functions(catalog.ByOID(f.OID))
+		case !f.BuiltIn || f.Effect() != Clock && slices.Contains(ask.Spelled, f.Asked):
+			functions = append(functions, f.Name)
+			if watch.FunctionsOnPath(f.Name); f.Stored && !f.BuiltIn {
+				watch.Functions(catalog.ByName(f.Schema, f.Name))
+			}
+		}
+	}
+	for _, f := range ask.Functions {
+		functions = append(functions, f.Name)
+		if f.Schema != "" {
+			schemas = append(schemas, f.Schema)
+			watch.Functions(catalog.ByName(f.Schema, f.Name))
+		} else {
+			watch.FunctionsOnPath(f.Name)
+		}
+	}
+	return functions, schemas
 }
 
 // namesIn returns an expression that changes with the full name of anything on which a row of a catalog depends.
