@@ -49,13 +49,17 @@ func (r *row) awaited() uint64 {
 	if r.obstacle != ownLock {
 		return 0
 	}
-	blamed := r.blamed()
-	if p := blamed.shape.Plan; p.Keyed() || p.Conflict == plan.DoUpdate {
-		return blamed.Key()
+	return r.blamed().likelyLock()
+}
+
+// likelyLock is the same for rows that have most likely met the same lock.
+func (r *row) likelyLock() uint64 {
+	if p := r.shape.Plan; p.Keyed() || p.Conflict == plan.DoUpdate {
+		return r.Key()
 	} else if p.Code != nil && p.Code.Turn != 0 && len(p.Code.TurnSlots) == 0 { // any of its rows may need that of any other
 		return uint64(p.Code.Turn)
 	}
-	return cmp.Or(blamed.lockKey(), blamed.ParentKey(), blamed.Key())
+	return cmp.Or(r.ownLockKey(), r.ParentKey(), r.Key())
 }
 
 // wait is a blocked row's time on a backend.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
-	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 )
 
 // hotKeysLast is how long a queue has one flight at a time after it has seen a hot key.
@@ -19,24 +18,25 @@ func (p part) stripe() batch.Stripe { return batch.Stripe(max(p, firstStripe) - 
 // watchKeys looks at a batch that has just been taken, and not at its outcome: flushes that fight over keys may never
 // commit, and are cut too small to hold a key twice. The caller holds q.mu.
 func (q *queue) watchKeys(entries []batch.Entry[*row], now time.Duration) {
-	if q.key.table == 0 || q.key.units || q.key.part == largeRows || q.key.part == retries || q.key.part == solo {
+	if q.key.table == 0 || q.key.part == largeRows || q.key.part == retries || q.key.part == solo {
 		return
 	}
 	var noted *table
 	crowd := q.rows.Crowd()
 	for _, e := range entries {
-		r := e.Row
+		r := e.Row.locker()
 		switch code := r.shape.Plan.Code; {
 		case r.suspect:
 			continue
-		case code != nil && code.Turn != 0:
-		case r.shape.Plan.Conflict != plan.DoUpdate || r.Key() == 0 || !q.isHot(r.Key(), crowd, now):
+		case code != nil && code.Turn != 0 && !q.key.units: // which take turns anyway
+		case !r.shape.locksRows() || r.ownLockKey() == 0 || !q.isHot(r.ownLockKey(), crowd, now):
 			continue
 		}
 		if t := r.shape.table; t != noted {
 			noted, q.serialTill = t, max(q.serialTill, now+hotKeysLast)
-			t.hotTill.store(now + hotKeysLast)
-			t.stripes.Note(q.key.part.stripe(), divisible(entries, crowd), now)
+			if t.hotTill.store(now + hotKeysLast); !q.key.units {
+				t.stripes.Note(q.key.part.stripe(), divisible(entries, crowd), now)
+			}
 		}
 	}
 }

@@ -27,7 +27,7 @@ func (r *row) routeUnit(now time.Duration) queueKey {
 		key.part = retries
 	case r.anyRow(func(r *row) bool { return r.shape.Plan.CachesFew }):
 		key.part = oneCache
-	case !r.anyRow(func(r *row) bool { return r.shape.table.isApart(now) }):
+	case !r.anyRow(func(r *row) bool { return r.shape.table.isApart(now) || r.shape.table.isHot(now) }):
 		key.table = 0
 	}
 	return key
@@ -39,6 +39,18 @@ func (r *row) anyRow(test func(*row) bool) bool {
 		return test(r)
 	}
 	return slices.ContainsFunc(r.unit.list, func(m *member) bool { return test(m.row) })
+}
+
+// locker returns the first row of r's unit that locks others, or else r.
+func (r *row) locker() *row {
+	if r.unit != nil {
+		for _, m := range r.unit.list {
+			if m.row.shape.locksRows() {
+				return m.row
+			}
+		}
+	}
+	return r
 }
 
 // blamed returns the row for whose sake r's last flush has failed, if it has.
