@@ -2,6 +2,7 @@ package merge
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,15 +20,16 @@ type shape struct {
 	credit      atomic.Int64 // see spend
 	rest        instant      // how long its rows last passed through
 	restingTill instant
-	leastRow    instant      // of the server's times for one, if it runs functions
+	leastRow    instant      // of the server's times for one; see chargeForTime
 	refusals    atomic.Int64 // of its suspects, since one was last stored
 
 	// looseKeys says that two of its upserts have had keys that were equal without looking alike, as under lower().
 	// Its flushes then lock their keys in no common order, and one statement cannot be kept from meeting a key twice.
-	looseKeys   atomic.Bool
-	carefulTill instant // until then, each of its rows is a statement of its own
-	inTurnTill  instant // until then, its flushes take turns, on all nodes together
-	noTurnTill  instant // but not before then, since one has waited for its turn in vain
+	looseKeys    atomic.Bool
+	carefulTill  instant // until then, each of its rows is a statement of its own
+	inTurnTill   instant // until then, its flushes take turns, on all nodes together
+	noTurnTill   instant // but not before then, since one has waited for its turn in vain
+	missedTurnAt instant // see staysInLine
 
 	unitTurnsTill instant // inTurnTill for the units that begin with it
 
@@ -68,35 +70,38 @@ func (s *shape) spend(cost int64, now time.Duration) {
 const slowRowsAFlush = 25
 
 // chargeForTime makes shapes pay for functions, or statements of their own, that keep each other waiting for longer than a commit would.
+//
+// Waits for a lock or a core only add time, and rows that pass through make those longer. So a shape that has ever been quick does not pay.
 func (f *flight) chargeForTime(rows []*row, result *flush.Result, now time.Duration) {
 	var slow []*row
 	for _, r := range rows {
-		if r.shape.Plan.OwnOnly || r.shape.Plan.Code != nil {
+		// A statement by key takes long only while it waits.
+		if r.shape.Plan.Code != nil || r.shape.Plan.OwnOnly && !r.shape.locksRows() {
 			slow = append(slow, r)
 		}
 	}
-	for _, r := range slow {
-		if each, least := result.Running/time.Duration(len(slow)), &r.shape.leastRow; r.shape.Plan.Code != nil && (least.load() == 0 || each < least.load()) {
-			least.store(max(each, 1))
-		}
-	}
 	slowRow := f.engine.config.Limits.SlowFlush / slowRowsAFlush
+	each := max(1, result.Running/time.Duration(max(1, len(slow))))
+	slow = slices.DeleteFunc(slow, func(r *row) bool {
+		least := min(each, cmp.Or(r.shape.leastRow.load(), each))
+		r.shape.leastRow.store(least)
+		return least <= slowRow || r.shape.locksRows() && least <= f.engine.commits.usual()
+	})
 	if result.Running <= slowRow*time.Duration(len(rows)) {
 		return
 	}
 	keys := map[uint64]bool{}
 	for i, r := range slow {
-		keys[cmp.Or(r.lockKey(), uint64(i))] = true
+		keys[cmp.Or(r.ownLockKey(), uint64(i))] = true
 	}
 	for _, r := range slow {
-		// The time of rows that lock others may be a wait. Alone they would wait too, and make all others wait for a commit each.
-		// So they pay only for functions that have never been quick, and only if most of them could have run side by side.
-		if !r.shape.locksRows() || r.shape.leastRow.load() > max(slowRow, f.usual-f.usualWork) && 2*len(keys) > len(slow)+1 {
+		if !r.shape.locksRows() || 2*len(keys) > len(slow)+1 { // or alone they could not run side by side either
 			r.shape.spend(1+int64(result.Running/slowRow)/int64(max(len(slow), result.Rows[flush.Own])), now)
 		}
 	}
 }
 
+// locksRows reports whether its rows may keep each other waiting until their commits.
 func (s *shape) locksRows() bool {
 	return s.Plan.Conflict == plan.DoUpdate || s.Plan.Code != nil && s.Plan.Code.Turn != 0
 }
