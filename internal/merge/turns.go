@@ -33,6 +33,9 @@ func (f *flight) beginsLine(rows []*row, result *flush.Result, now time.Duration
 	} else if starved {
 		result.Cause = batch.BlockedRow
 	}
+	if begins || starved { // rows that passed through would only join the race
+		result.Outlasted = nil
+	}
 	return begins
 }
 
