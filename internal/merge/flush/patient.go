@@ -61,6 +61,14 @@ func millisecondsOrNone(d time.Duration) []byte {
 	return milliseconds(d)
 }
 
+// ownStatement returns that for one row. A patient row cannot leave a wide result to its session, where its time would be late.
+func (p *program) ownStatement(f *Form) *Statement {
+	if p.backend.patient != nil && f.wide.SQL != "" {
+		return &f.wide
+	}
+	return &f.own
+}
+
 // allowWaits gives a patient transaction its client's limits.
 func (p *program) allowWaits() {
 	p.set("lock_timeout", millisecondsOrNone(p.backend.patience.Lock))

@@ -34,7 +34,9 @@ func (p *program) commit() ending {
 func (p *program) mayOverflow() bool {
 	var most int64
 	for _, r := range p.rows {
-		if !r.answeredHere() || r.Form.Shape.Plan.Code != nil {
+		if p.ownStatement(r.Form) != &r.Form.own {
+			return true
+		} else if !r.answeredHere() || r.Form.Shape.Plan.Code != nil {
 			most += int64(r.Form.computed)
 		}
 	}

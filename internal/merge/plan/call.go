@@ -73,7 +73,7 @@ func (b *builder) arguments() string {
 func boundedCall(query string, returnsSet bool, fields []wire.Field) string {
 	var excess []string
 	if slices.ContainsFunc(fields, func(f wire.Field) bool { return f.Size < 0 }) {
-		excess = append(excess, fmt.Sprintf("pg_catalog.octet_length(pg_catalog.concat(r.*)) OPERATOR(pg_catalog.>) %d", maxReturned))
+		excess = append(excess, "pg_catalog.octet_length(pg_catalog.concat(r.*)) OPERATOR(pg_catalog.>) "+maxReturnedSQL)
 	}
 	if returnsSet {
 		excess = append(excess, "(SELECT pg_catalog.count(*) FROM r) OPERATOR(pg_catalog.>) 1")

@@ -2,7 +2,10 @@ package plan
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -18,6 +21,16 @@ const (
 	// unbounded is Binding.Computed where only the flush can count.
 	unbounded = 1 << 30
 )
+
+var maxReturnedSQL = fmt.Sprint("/* pgcarpool: widest result */ ", maxReturned)
+
+// OwnOfAnyWidth returns Own without that limit, for a flush that counts what it gets. It is empty if Own has none.
+func (b *Binding) OwnOfAnyWidth() string {
+	if b.Computed == 0 || strings.Count(b.Own, maxReturnedSQL) != 1 { // any other would be the client's own text
+		return ""
+	}
+	return strings.Replace(b.Own, maxReturnedSQL, strconv.Itoa(math.MaxInt32), 1)
+}
 
 // MayNotice reports whether a function or an item of RETURNING may send a notice.
 func (b *Binding) MayNotice() bool { return b.Computed == unbounded }
@@ -46,7 +59,7 @@ func (b *builder) bounded(items []string, written []sqltext.Expr) []string {
 	}
 	if lengths != nil {
 		b.binding.Computed = max(b.binding.Computed, maxReturned)
-		wide := fmt.Sprintf("pg_catalog.int84gt(%s, %d)", sumOf(lengths), maxReturned)
+		wide := fmt.Sprintf("pg_catalog.int84gt(%s, %s)", sumOf(lengths), maxReturnedSQL)
 		items[last] = fmt.Sprintf("CASE WHEN %s THEN %s END", failsIfWide(wide), items[last])
 	}
 	return items

@@ -1,11 +1,10 @@
-"""A valid `UPDATE .. SET at = now() WHERE k = 1 AND at < now() RETURNING doc` waits for another transaction's row lock. Its doc has 100 KB.
-When the lock is free it gets 40001 and is not stored. Directly, and on the release, it succeeds. An upsert with that guard fails too.
-So does a lease (`WHERE at > now() - interval '1 hour'`), which merging.md says is never refused, and an unguarded `SET at = now()` under a trigger that assigns to NEW.
+"""A valid `UPDATE .. SET at = now() WHERE k = 1 AND at < now() RETURNING doc` waits for another transaction's row lock. Its doc has 5 MB.
+When the lock is free it gets 40001 and is not stored. Directly it succeeds.
 
 Control: the doc has 1 KB.
-Cause: internal/merge/patient.go, judgePatient. The patient flush of one row still has the batch's limit on returned bytes and ends as TooWide.
-That falls through to the new refuse(ErrLate), where the release replayed the row.
-Found by a model testing the fixes to lending and to blocked rows.
+Cause: internal/merge/flush/replies.go. A patient flush holds its result until it has committed, and so 4 MB at most. Only a session can
+stream more, and there the row's time would be late.
+Found by a model fixing the same for smaller results.
 """
 
 from rig import CONTROL, Query, main, same, until
@@ -17,7 +16,7 @@ def case(site):
     server = site.postgres()
     server.sql(
         "CREATE TABLE t (k int PRIMARY KEY, n int, at timestamptz, doc text)",
-        f"INSERT INTO t VALUES (1, 0, now(), repeat('x', {1000 if CONTROL else 100000})), (2, 0, now(), '')",
+        f"INSERT INTO t VALUES (1, 0, now(), repeat('x', {1000 if CONTROL else 5_000_000})), (2, 0, now(), '')",
     )
 
     def play(endpoint):

@@ -1,0 +1,35 @@
+"""A valid `UPDATE .. SET at = now() WHERE k = 1 AND at < now() RETURNING doc` waits for another transaction's row lock. Its doc has 100 KB.
+When the lock is free it gets 40001 and is not stored. Directly it succeeds. An upsert with that guard fails too.
+So does a lease (`WHERE at > now() - interval '1 hour'`), which merging.md says is never refused, and an unguarded `SET at = now()` under a trigger that assigns to NEW.
+
+Control: the doc has 1 KB.
+Found by a model testing the fixes to lending and to blocked rows.
+"""
+
+from rig import CONTROL, Query, main, same, until
+
+UPDATE = "UPDATE t SET n = n + 1, at = now() WHERE k = %d AND at < now() RETURNING doc"
+
+
+def case(site):
+    server = site.postgres()
+    server.sql(
+        "CREATE TABLE t (k int PRIMARY KEY, n int, at timestamptz, doc text)",
+        f"INSERT INTO t VALUES (1, 0, now(), repeat('x', {1000 if CONTROL else 100000})), (2, 0, now(), '')",
+    )
+
+    def play(endpoint):
+        client, holder = endpoint.wire(), server.wire()
+        for _ in range(5):
+            client.query(UPDATE % 2)
+        holder.must("BEGIN; UPDATE t SET n = 0 WHERE k = 1")
+        client.send(Query(UPDATE % 1))
+        assert until(lambda: server.sql("SELECT 1 FROM pg_locks WHERE NOT granted AND waitstart < now() - interval '0.6 s'"))
+        holder.must("COMMIT")
+        reply = client.read()
+        return reply.code, reply.tags, server.value("SELECT n FROM t WHERE k = 1")
+
+    same(play(server), play(site.proxy(server)), "error, tag and stored count")
+
+
+main(case)
