@@ -89,7 +89,7 @@ func (h *Handover) byMark(ctx context.Context, channels []string, kept map[strin
 		return err
 	}
 	if err = c.SyncTo(ctx, mark, kept); err == nil && !h.allOn(kept) {
-		err = h.deliverReceived(ctx, kept)
+		err = h.deliverReceived(ctx)
 	}
 	if err == nil {
 		h.Unmarked, h.hasMark = false, true
@@ -109,7 +109,7 @@ func (h *Handover) sendMark(mark, lockTimeout string) error {
 }
 
 // deliverReceived gives the client its backend's notifications, behind those that are due and that the backend has not had.
-func (h *Handover) deliverReceived(ctx context.Context, kept map[string]bool) (err error) {
+func (h *Handover) deliverReceived(ctx context.Context) (err error) {
 	c := h.Client
 	var shared stream
 	defer shared.free()
@@ -122,7 +122,7 @@ func (h *Handover) deliverReceived(ctx context.Context, kept map[string]bool) (e
 	} else if h.received.overflowed() || c.Due() {
 		return notify.Overflow()
 	}
-	return join(&shared, &h.received, kept, func(n notification) error {
+	return join(&shared, &h.received, func(n notification) error {
 		had := len(*h.Pending)
 		*h.Pending = append(*h.Pending, n...)
 		if c.showSenders((*h.Pending)[had:]); len(*h.Pending) < pieceSize {

@@ -43,8 +43,12 @@ type run struct {
 }
 
 // overlap says, from first to last, which of the hub's notifications the backend has had too. The streams end at the same place,
-// and the hub's is on the channels that are kept. On those they nearly always agree as far back as the backend's goes, and little is remembered.
-func overlap(hub, backend *stream, kept map[string]bool) ([]run, error) {
+// and on the hub's channels they nearly always agree as far back as the backend's goes, and little is remembered.
+func overlap(hub, backend *stream) ([]run, error) {
+	channels := map[string]bool{} // in the client's encoding, as both streams have them
+	if err := hub.each(func(n notification) error { channels[n.channel()] = true; return nil }); err != nil {
+		return nil, err
+	}
 	var runs []run
 	ours, theirs, unmatched := hub.backward(), backend.backward(), map[[sha256.Size]byte]int{}
 	for n := ours.previous(); n != nil; n = ours.previous() {
@@ -52,7 +56,7 @@ func overlap(hub, backend *stream, kept map[string]bool) ([]run, error) {
 		for unmatched[sum] == 0 {
 			if other := theirs.previous(); other == nil {
 				break
-			} else if kept[other.channel()] {
+			} else if channels[other.channel()] {
 				unmatched[sha256.Sum256(other)]++
 			}
 			if len(unmatched) > maxUnmatched {
@@ -73,8 +77,8 @@ func overlap(hub, backend *stream, kept map[string]bool) ([]run, error) {
 }
 
 // join gives out the hub's notifications that the backend has not had, and then the backend's.
-func join(hub, backend *stream, kept map[string]bool, out func(notification) error) error {
-	runs, err := overlap(hub, backend, kept)
+func join(hub, backend *stream, out func(notification) error) error {
+	runs, err := overlap(hub, backend)
 	if err != nil {
 		return err
 	}

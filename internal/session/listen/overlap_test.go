@@ -49,7 +49,7 @@ func TestJoinGivesEachNotificationOnceWhereverItWasKept(t *testing.T) {
 			}
 		}
 		var got []byte
-		err := join(&hub, &backend, map[string]bool{"kept": true}, func(n notification) error {
+		err := join(&hub, &backend, func(n notification) error {
 			got = append(got, n...)
 			return nil
 		})
