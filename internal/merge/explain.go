@@ -132,7 +132,7 @@ func (e *Engine) explainForm(b *flush.Backend, in scope, sql []byte) (*planned, 
 
 // vetWritable looks for what fails each row, but only when it runs.
 func vetWritable(b *flush.Backend, p *planned) error {
-	const codeNoRight, hint = "42501", "Check the URL's role."
+	const hint = "Check the URL's role."
 	switch readOnly, err := b.Evaluate("pg_catalog.current_setting('transaction_read_only')"); {
 	case err != nil:
 		return err

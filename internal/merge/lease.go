@@ -47,6 +47,7 @@ type lease interface {
 	// renewPath follows the choice of rows, since one may be of a client that has logged in during the lease.
 	renewPath(ctx context.Context) error
 	readLoad(countWaits bool) (reading, error)
+	timeWaking() (time.Duration, error)
 	release()
 	discard()
 }

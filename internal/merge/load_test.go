@@ -43,7 +43,7 @@ func TestBusyServerIsNotTakenForAFarOne(t *testing.T) {
 	} {
 		var l load
 		for i := range 20 {
-			l.recordTrip(c.trips[i%len(c.trips)], c.network)
+			l.roundTrip.store(l.trips.record(c.trips[i%len(c.trips)], c.network))
 		}
 		if l.isNear(100, 0) != c.near {
 			t.Errorf("%s: the round trip is taken to be %v", name, l.roundTrip.load())

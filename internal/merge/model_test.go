@@ -163,6 +163,8 @@ func (m *model) lease(ctx context.Context, _ scope) (lease, error) {
 	return l, nil
 }
 
+func (*database) timeWaking() (time.Duration, error) { return 0, nil }
+
 func (d *database) readLoad(countWaits bool) (reading, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
