@@ -8,8 +8,9 @@ import (
 // All flights of a backlog are stalled in their commits.
 func TestBacklogKeepsWithinItsRoom(t *testing.T) {
 	const backlog, room, perRow = 20_000, 3000, 20 * time.Microsecond
+	var trip time.Duration
 	flying := func(commit, stall time.Duration) int {
-		q := Queue[int]{Worth: 20, Server: Server{Share: 1, Crowding: 1}, MaxFlights: 40, Room: room, abreast: 30, meter: meter{Slow: 25 * time.Millisecond}}
+		q := Queue[int]{Worth: 20, Server: Server{Share: 1, Crowding: 1, Trip: trip}, MaxFlights: 40, Room: room, abreast: 30, meter: meter{Slow: 25 * time.Millisecond}}
 		q.record(Report{Sent: 100, Took: 100*perRow + commit, Worked: 100 * perRow}, 0)
 		for row := range backlog {
 			q.Add(Entry[int]{Row: row})
@@ -29,6 +30,10 @@ func TestBacklogKeepsWithinItsRoom(t *testing.T) {
 	}
 	if n := flying(60*time.Millisecond, roomWait/2); n != backlog {
 		t.Errorf("where each commit is slow, only %d rows are in flight", n)
+	}
+	trip = 60 * time.Millisecond
+	if n := flying(2*time.Millisecond, roomWait/2); n != backlog {
+		t.Errorf("where the network is slow but for one flush, only %d rows are in flight", n)
 	}
 }
 

@@ -6,11 +6,6 @@ It needs root, ip and tc. The node gets a network namespace, and a token bucket 
 Who meets it: a node that uses over about half of the packets that its machine can send, as under a cloud's allowance, or with a tunnel on cores
   that the host takes. Any stall will do, also the standby's.
 Control: the same load and link, with no stop.
-Cause: a reply that takes over 40 ms no longer carries its request's ACK, so each row costs about twice the packets. That fills the link's queue,
-  in which the flushes wait too, on each round trip. So they take over 40 ms for good. front/dock/spread.go, allowance.take, lets 50,000 replies
-  a second leave whatever the link does, and upstream/backend/connect.go gives backends' packets no priority.
-Fix to consider: keep the node's own replies from delaying its flushes: a priority for backends' packets, and replies that are paced by the
-  backends' round trip. With a separate link to the server the node recovered. See STARVED.md.
 Found by a model testing at the limits.
 """
 
