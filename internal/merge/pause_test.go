@@ -38,9 +38,7 @@ func TestCrowdMergesOnceItsLockHasGone(t *testing.T) {
 				}
 			}
 			time.Sleep(hold)
-			d.mu.Lock()
-			before := d.reached["retried"]
-			d.mu.Unlock()
+			before := d.count("retried")
 			wg.Wait()
 			satOut := d.reached["retried"] - before
 			t.Logf("seed %d, %d nodes, %d keys: %d rows ran alone, %d sat out a pause, and the rest took %d commits", seed, nodes, keys, alone.Load(), satOut, d.flushes)
@@ -50,6 +48,39 @@ func TestCrowdMergesOnceItsLockHasGone(t *testing.T) {
 			time.Sleep(time.Minute) // for the timers that are left
 		})
 	}
+}
+
+// No row gets a backend, and once their lock has gone all fail, as when a stock has run out.
+func TestRefusedRowEndsThePausesOfItsLike(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rows, hold = 300, 10 * time.Second
+		d, free := newDatabase(1, 4), time.Now().Add(hold)
+		d.children, d.bad = true, func(int) bool { return !time.Now().Before(free) }
+		d.lockRows(1, hold)
+		e := newNode(t, d, 8)
+		for waiting := e.server.(*model).waiting; len(waiting) < cap(waiting); {
+			waiting <- struct{}{}
+		}
+		var wg sync.WaitGroup
+		for i := range rows {
+			wg.Go(func() {
+				time.Sleep(time.Duration(i) * 10 * ms)
+				newModelClient(e).insertNumber(1, 0)
+			})
+		}
+		time.Sleep(hold)
+		before := d.count("retried")
+		if wg.Wait(); d.count("retried")-before > rows/10 {
+			t.Errorf("%d rows sat out a pause", d.count("retried")-before)
+		}
+		time.Sleep(time.Minute) // for the timers that are left
+	})
+}
+
+func (d *database) count(branch string) int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.reached[branch]
 }
 
 // Each flush mostly waits for the other nodes' commits.
