@@ -30,11 +30,43 @@ Guards go by counts of rows and errors, and a suspension ends after 4 s, so they
   Twelve nodes then fought again each time, and took 10 s to drain. A turn at the key lines up only those that would wait anyway, so it can last.
 - **Wait longer than 550 ms for a turn.** The flush has its table's lock by then, and must end within the server's `deadlock_timeout`. Taking the turn first would hold it over a round trip. Not built.
 
-**Wrong guess:** that waking and the end of rests would do. They made both cases right, but twelve nodes still had a p99 of 4 to 16 s, with or without a lock.
+**Wrong guess:** that waking and the end of rests would do. They mostly served four nodes, but twelve still had a p99 of 4 to 16 s, with or without a lock.
 
 ## Measured
 
-@TABLE@
+PostgreSQL 18, four nodes, 6,000 clients, 3,000 statements a second and commits of 10 ms, on six cores of a busy machine. A transaction holds the rows for 2 s.
+The figures are the seconds from its end until all earlier rows had their answers. A run ended after 13 s. Each is one run, and three loads ran at a time.
+
+| Load | Before | After |
+|---|---|---|
+| Upserts of one key | 8.7, 12.9 | 0.4; 3.1 at a load average over 100 |
+| Updates of one key | over 13, twice | 0.6; 2.3 likewise |
+| Calls that update ten keys | over 13, twice | 1.9; 7.8 likewise |
+| Units that update one key | over 13, twice | 0.7 |
+| Updates behind `ALTER TABLE` | over 13, twice | 1.7 |
+| Updates through twelve nodes | over 13, twice | 1.2 |
+
+Single runs of builds on the way, for what each step gave:
+
+| Build | Updates, twelve nodes | Updates, ten keys | Units |
+|---|---|---|---|
+| Waking, one waiter, and no rest | 12.2 | 3.9 | not run |
+| And the table's turn | 10.0 | 2.8 | over 13 |
+| A turn at the key instead, the lookout and the stripes | 2.3 | not run | not run |
+| And batches sized by the last flush | 1.3 | 1.2 | over 13 |
+| And hot keys in units | not run | not run | 1.8 |
+
+With the fourth of those, a lock of 12 s took 0.5 s, a frozen node that held the row 2.0, deletes of 100,000 keys 0.3, and ten keys of a partitioned table 1.0.
+
+Saturated rates without a lock, in thousand rows a second, from three nodes and 1,000 clients. The builds took turns, and the load average was near 80, so only a large loss would show.
+
+| Form | Before | After |
+|---|---|---|
+| `counter` | 44, 46, 41 | 48, 43, 36 |
+| `increment` | 33, 33, 28 | 35, 35, 32 |
+| `tallied` | 19.5, 17.6, 19.8; later 14.3, 14.3, 12.9, 14.6 | 15.3, 15.6, 12.8; later 10.3, 19.0, 13.6, 12.0 |
+
+`tallied` may have lost something, and should be timed on a quiet machine.
 
 ## What is left
 
