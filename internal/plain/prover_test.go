@@ -112,7 +112,11 @@ func TestParameterTypesAndFunctionCallsAreReached(t *testing.T) {
 }
 
 // Each kind of DDL changes the version of a name that the statement rests on, and other work changes none.
-func TestRefreshSeesDDL(t *testing.T) {
+func TestRefreshSeesDDL(t *testing.T) { seesDDL(t, mostReread) }
+
+func TestRereadingSeesDDL(t *testing.T) { seesDDL(t, 0) }
+
+func seesDDL(t *testing.T, reread int64) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		r := newRig(t, pg, `CREATE DOMAIN d AS int; CREATE TABLE t (id int PRIMARY KEY, a d, b varchar(5)); CREATE SCHEMA s;
 CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'DECLARE x t.b%TYPE; BEGIN END'; CREATE FUNCTION g(int) RETURNS text IMMUTABLE RETURN ''`)
@@ -143,6 +147,7 @@ CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'DECLARE x t.b%TYPE; BEGIN 
 			const sql = "SELECT f(); UPDATE t SET b = DEFAULT"
 			old := r.prove(sql)
 			r.exec(step.sql)
+			r.reread.Store(reread)
 			since, verdicts := Now(), []*Verdict{old}
 			changed, err := r.Refresh(r.ask, since, verdicts)
 			if err != nil || changed != step.changes || verdicts[0].Redefines(old) != changed || (old.Verified() == 0) != changed || verdicts[0].Verified() < since {
@@ -153,6 +158,27 @@ CREATE FUNCTION f() RETURNS void LANGUAGE plpgsql AS 'DECLARE x t.b%TYPE; BEGIN 
 			}
 		}
 	})
+}
+
+func TestVersionsAreAskedOnlyOnceThatPays(t *testing.T) {
+	r := newRig(t, harness.Newest(t), runner)
+	r.reread.Store(0)
+	verdicts := []*Verdict{r.prove("TABLE t")}
+	var asked []string
+	ask := func(sql string, args ...string) ([][]string, error) {
+		asked = append(asked, sql)
+		return r.ask(sql, args...)
+	}
+	for range mostReread + 1 {
+		since := Now()
+		if changed, err := r.Refresh(ask, since, verdicts); changed || err != nil || verdicts[0].Verified() < since {
+			t.Fatalf("changed is %v, %v", changed, err)
+		}
+	}
+	versions, definitions := catalog.LookUps[0], catalog.LookUps[1]
+	if len(asked) != mostReread+1 || !slices.Equal(slices.Compact(asked), []string{definitions, versions}) {
+		t.Error("want one query each time: at first for definitions, and then for versions")
+	}
 }
 
 func TestLookUpWaitsForNoTable(t *testing.T) {

@@ -27,7 +27,9 @@ type rig struct {
 
 func newRig(t testing.TB, pg *harness.Postgres, setup ...string) *rig {
 	target := pg.NewDatabase(t, setup...)
-	return &rig{t: t, target: target, conn: target.Pgx(t), path: []string{"public"}}
+	r := &rig{t: t, target: target, conn: target.Pgx(t), path: []string{"public"}}
+	r.reread.Store(mostReread) // so that it verifies by versions
+	return r
 }
 
 func (r *rig) exec(sql string) {

@@ -142,6 +142,15 @@ func (p *Pool) Aside(login backend.Login) (ready, room bool) {
 	return p.ledger.Foresee(r, time.Now())
 }
 
+// SoonLends reports whether WithLogin is worth a wait for a backend that is busy.
+func (p *Pool) SoonLends(login backend.Login) bool {
+	p.mu.Lock()
+	defer p.unlock()
+	var r ledger.Request
+	p.describe(&r, new(aside(login)))
+	return p.ledger.SoonLends(r, time.Now())
+}
+
 func aside(login backend.Login) Request {
 	return Request{Class: Lookup, Login: login, lenders: ledger.FlushLenders}
 }

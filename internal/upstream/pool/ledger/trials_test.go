@@ -30,3 +30,23 @@ func TestSmallNodeAmongManyKeepsItsBackendsThroughLogins(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallNodeAmongManyPlansLookUpsOnOneBackend(t *testing.T) {
+	for nodes, cramped := range map[int]bool{ManyNodes - 1: false, 100: true} {
+		c := newScene(3)
+		c.Step(Resize{Backends: 3, Nodes: nodes}, start)
+		flushes := c.queue("shop", "web", Flush)
+		lookUp := Request{Group: flushes.group, Class: Lookup, Kind: backend.Internal, Lenders: FlushLenders}
+		if c.SoonLends(lookUp, start) {
+			t.Errorf("%d nodes: a look-up waits though nobody could lend", nodes)
+		}
+		c.leases(flushes, 1)
+		c.leases(c.group(Key{Own: true}).queue(use{class: Lookup, kind: backend.Own}), 1)
+		if c.SoonLends(lookUp, start.Add(briefLease)) != cramped {
+			t.Errorf("%d nodes: want a look-up to wait for a slow flush: %t", nodes, cramped)
+		}
+		if c.SoonLends(lookUp, start.Add(lenderPatience)) {
+			t.Errorf("%d nodes: a look-up waits for a flush that is stuck", nodes)
+		}
+	}
+}

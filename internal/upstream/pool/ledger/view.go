@@ -108,6 +108,14 @@ func (l *Ledger) Foresee(r Request, now time.Time) (ready, room bool) {
 	return ready, plenty && g.refusal == nil && l.full.refusal == nil
 }
 
+// SoonLends reports whether a look-up should wait for a flush's backend, or for the end of another look-up.
+// Many small nodes would else all plan it a second time, just when their server is slow.
+func (l *Ledger) SoonLends(r Request, now time.Time) bool {
+	q := &queue{use: r.use(), group: r.Group}
+	r.queue = q
+	return l.isCramped() && !l.withholds(q, now) && (l.choose(&r) != nil || q.expectsLender(lenderPatience, now))
+}
+
 // Usage is what the clients of a scope hold and want.
 type Usage struct {
 	Holds   int // backends
