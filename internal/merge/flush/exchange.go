@@ -89,6 +89,9 @@ func (p *program) exchange(patience time.Duration) (sent int, err error) {
 
 // answersLate reports whether nothing that could have a large answer comes before the last step that carries rows.
 func (p *program) answersLate() bool {
+	if len(p.ahead) > 0 {
+		return false
+	}
 	answering := false
 	for i := p.next; i < len(p.steps); i++ {
 		if s := &p.steps[i]; s.parses == nil && (s.role == forRows || s.role == forGuard) {
@@ -102,6 +105,11 @@ func (p *program) answersLate() bool {
 }
 
 func (p *program) receive() error {
+	for ; len(p.ahead) > 0; p.ahead = p.ahead[1:] {
+		if err := p.ahead[0].receive(p.backend); err != nil {
+			return err
+		}
+	}
 	for p.next < len(p.steps) {
 		if dropped, err := p.dropsReply(); err != nil {
 			return err

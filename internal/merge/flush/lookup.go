@@ -38,9 +38,16 @@ func keepValue(s step, into *[]byte) step {
 }
 
 // Query is a catalog.Query. It keeps sql prepared, so pass only constants.
-func (b *Backend) Query(sql, param string) (result []byte, err error) {
+func (b *Backend) Query(sql, param string) ([]byte, error) { return b.QueryBehind(nil, sql, param) }
+
+// QueryBehind is Query, in one round trip with some Parses. Those come first, each in a transaction of its own.
+func (b *Backend) QueryBehind(parses []*Parse, sql, param string) (result []byte, err error) {
 	p := &b.program
 	p.beginLookUp()
+	for _, parse := range slices.Backward(parses) {
+		p.out = slices.Insert(p.out, 0, parse.request()...)
+	}
+	p.ahead = parses
 	p.call(b.constant(facts.LeavePathSQL))
 	p.query(b.constant(sql, pgtype.TextOID), keepValue(step{}, &result), []byte(param))
 	if failure := p.runHarmless(); failure != nil {
@@ -122,41 +129,60 @@ type Description struct {
 // ColumnType is what the server compares of a returned column, but does not describe: a field has a domain's base type, and no collation.
 type ColumnType struct{ Type, Collation uint32 }
 
-// Describe has the server parse sql, and runs nothing. A notice counts as an
-// error, since each client that sent sql would have to get it. A condition, if there is one, must hold behind the Parse's locks.
-func (b *Backend) Describe(sql string, declared []uint32, condition string) (*Description, error) {
-	var (
-		d       Description
-		refusal error
-		parsed  bool // later notices are the condition's
-	)
-	out := wire.AppendDescribe(wire.AppendParse(nil, "", sql, declared), wire.KindStatement, "")
-	if condition != "" {
-		out = wire.AppendParse(out, "", "SELECT WHERE "+failUnless(condition, "the table changed during its study"), nil)
-		out = wire.AppendExecute(new(wire.Bind).Append(out), "", 0)
-	}
+// Parse is a statement that the server is to parse and not run, with the answer. A notice counts as an error, since each client that sent it would have to get that.
+type Parse struct {
+	SQL       string
+	Declared  []uint32
+	Condition string // if there is one, it must hold behind the Parse's locks
+
+	Description
+	Refusal error
+}
+
+// Describe gets the answer to a Parse. It fails only if the backend is lost.
+func (b *Backend) Describe(p *Parse) error {
 	err := b.limit(b.patience.Other)
 	if err == nil {
-		err = b.conn.Write(wire.AppendSync(out))
+		err = b.conn.Write(p.request())
 	}
+	if err == nil {
+		err = p.receive(b)
+	}
+	if err != nil {
+		return b.lose(err)
+	}
+	return nil
+}
+
+func (p *Parse) request() []byte {
+	out := wire.AppendDescribe(wire.AppendParse(nil, "", p.SQL, p.Declared), wire.KindStatement, "")
+	if p.Condition != "" {
+		out = wire.AppendParse(out, "", "SELECT WHERE "+failUnless(p.Condition, "the table changed during its study"), nil)
+		out = wire.AppendExecute(new(wire.Bind).Append(out), "", 0)
+	}
+	return wire.AppendSync(out)
+}
+
+func (p *Parse) receive(b *Backend) (err error) {
+	parsed := false // later notices are the condition's
 	for err == nil {
 		typ, body, readErr := b.conn.Next()
 		switch err = readErr; {
 		case err != nil:
 		case typ == wire.MsgReadyForQuery:
-			return &d, refusal
+			return nil
 		case typ == wire.MsgParameterDescription:
 			parsed = true
-			d.Params, err = wire.DecodeParameterDescription(body)
+			p.Params, err = wire.DecodeParameterDescription(body)
 		case typ == wire.MsgRowDescription:
-			d.Fields, err = wire.DecodeRowDescription(body)
+			p.Fields, err = wire.DecodeRowDescription(body)
 		case typ == wire.MsgErrorResponse, typ == wire.MsgNoticeResponse && !parsed:
 			if e := wire.DecodeError(body); e.Severity != "LOG" && e.Severity != "DEBUG" {
-				refusal = e
+				p.Refusal = e
 			}
 		}
 	}
-	return nil, b.lose(err)
+	return err
 }
 
 // Param returns a setting that the server reports.
