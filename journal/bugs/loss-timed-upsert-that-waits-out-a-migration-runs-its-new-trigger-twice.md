@@ -10,4 +10,4 @@ Found by a model testing the check ahead of a flush's rows. 0.4.0 has it too.
 
 **Fix.** It locks and checks each table, with its partitions, ahead of that table's first row. See [the design](../nothing-runs-twice.md#flushes).
 
-**Test.** `TestPatientRowThatWaitsOutAMigrationRunsItsCodeOnce`. The case is among the timed ones: a commit within one of a row's tries of 2 ms gives 40001, which it counts as a bug.
+**Test.** `TestPatientRowThatWaitsOutAMigrationRunsItsCodeOnce`. The case is among the timed ones: a commit within one of a row's tries of 2 ms gives 40001, which it counts as a bug. That happened in 4 of 20 runs beside a build, and in none of 18 without. No row ran the trigger twice.

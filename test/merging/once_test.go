@@ -121,5 +121,12 @@ func TestPatientRowDoesNotWaitForAnotherPartition(t *testing.T) {
 		harness.Eventually(t, "the row to wait", func() bool { return s.waiters() == 1 })
 		holder.MustQuery(t, "COMMIT")
 		expect(t, client, "")
+
+		s.admin("COMMIT")
+		holder.MustQuery(t, "BEGIN; SELECT FROM new WHERE k = 0 FOR UPDATE")
+		client = s.send(s.proxied(), row(0))
+		harness.Eventually(t, "the row to wait again", func() bool { return s.waiters() == 1 && s.flushWaiters()+s.lockWaiters() > 0 })
+		holder.MustQuery(t, "TRUNCATE old; COMMIT") // a deadlock, if it held that partition
+		expect(t, client, "")
 	})
 }

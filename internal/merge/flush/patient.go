@@ -1,7 +1,9 @@
 package flush
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
@@ -18,7 +20,7 @@ type Waiter struct {
 	// StopCancels keeps the client's cancel from the backend from now on, and reports whether it has come.
 	StopCancels func() (cancelled bool)
 
-	skipsLocks bool // see reach.go
+	reachWait time.Duration // zero if this try goes without those locks; see reach.go
 }
 
 // FlushPatiently runs such a job.
@@ -27,25 +29,48 @@ func (b *Backend) FlushPatiently(job *Job, w Waiter) Result {
 	defer func() { b.patience, b.patient = usual, nil }()
 	b.patience, b.patient = Patience{Lock: w.LockTimeout, Statement: w.StatementTimeout}, &w
 	job.LockWait, job.Careful = w.LockTimeout, true
-	began := time.Now()
-	try := func(skipsLocks bool, lockWait time.Duration) Result {
-		if w.skipsLocks, job.LockWait = skipsLocks, lockWait; w.StatementTimeout > 0 {
-			b.patience.Statement = max(time.Millisecond, w.StatementTimeout-time.Since(began)+time.Millisecond)
-		}
-		return b.Flush(job)
-	}
-	result := b.Flush(job)
-	for result.missedReach && !b.lost && !wire.HasCode(result.Err, wire.CodeCancelled) {
-		if !isLockFailure(result.Err) { // they cannot be had at all
-			result = try(true, w.LockTimeout)
-		} else if result = try(true, unlockedWait); isLockFailure(result.Err) && !job.Rows[0].RunsOnce && (w.LockTimeout == 0 || time.Since(began) < w.LockTimeout) {
-			result = try(false, w.LockTimeout)
-		}
-	}
+	result := b.flushInTries(job, &w)
 	if job.Units && result.End != batch.Committed { // a table may have joined without its check
 		b.ran.since = 0
 	}
 	result.OutlastedClient = w.TransactionTimeout != "" && result.End == batch.RolledBack && wire.HasCode(result.Err, codeTransactionTimeout)
+	return result
+}
+
+// flushInTries keeps the rows from waiting while they hold their reach, which could close a deadlock, and from waiting for a part of it unchecked.
+func (b *Backend) flushInTries(job *Job, w *Waiter) Result {
+	has := func(is func(*Table) bool) bool {
+		first := job.Rows[0]
+		return is(first.table()) || first.unit != nil && slices.ContainsFunc(first.unit.Rows, func(r *Row) bool { return is(r.table()) })
+	}
+	if !has(func(t *Table) bool { return t.reach.locks > 0 }) {
+		return b.Flush(job)
+	}
+	began := time.Now()
+	try := func(reachWait, lockWait time.Duration) (_ Result, waited bool) {
+		if w.reachWait, job.LockWait = reachWait, lockWait; w.StatementTimeout > 0 {
+			b.patience.Statement = max(0, w.StatementTimeout-time.Since(began)) + time.Millisecond
+		}
+		r := b.Flush(job)
+		return r, !b.lost && !job.Rows[0].RunsOnce && (isLockFailure(r.Err) || r.missedReach && !wire.HasCode(r.Err, wire.CodeCancelled))
+	}
+	wait := min(longestReachWait, cmp.Or(w.StatementTimeout/8, longestReachWait), cmp.Or(w.LockTimeout/8, longestReachWait))
+	for {
+		result, waited := try(wait, unlockedWait)
+		if !waited {
+			return result
+		} else if !result.missedReach || !isLockFailure(result.Err) { // its lock is another, or they cannot be had at all
+			break
+		}
+		if result, waited = try(0, unlockedWait); !waited || w.LockTimeout > 0 && time.Since(began) >= w.LockTimeout {
+			return result
+		}
+		// Outside a function, only a wait for a row has a context.
+		if e, _ := wire.Refusal(result.Err); e.Where != "" && !has(func(t *Table) bool { return t.runsCode }) {
+			break
+		}
+	}
+	result, _ := try(0, w.LockTimeout)
 	return result
 }
 

@@ -18,8 +18,8 @@ const (
 	reachPause = time.Second
 	// unlockedWait is how long they then wait for any lock.
 	unlockedWait = 2 * time.Millisecond
-	// A patient flush waits so long for them, and then tries whether its row can do without.
-	patientReachWait = 400 * time.Millisecond
+	// A patient flush waits at most so long for them, and tries in between whether its row can do without.
+	longestReachWait = 400 * time.Millisecond
 )
 
 // reach is the locks that a table's rows may take besides its own.
@@ -57,20 +57,20 @@ func (p *program) hurryUnlocked() {
 func (p *program) lockReach(tables ...*Table) {
 	patient, room, wait := p.backend.patient, maxReachLocks, p.backend.patience.Lock
 	if patient != nil {
-		wait = patientReachWait
+		wait = patient.reachWait
 	}
-	shorter := p.job.LockWait == 0 || wait < p.job.LockWait
+	differs := patient != nil || wait < p.job.LockWait
 	for _, t := range tables {
-		if t.reach.locks == 0 || t.reach.locks > room || patient == nil && t.skipsLocks(p.job.Now) || patient != nil && patient.skipsLocks {
+		if t.reach.locks == 0 || t.reach.locks > room || patient == nil && t.skipsLocks(p.job.Now) || patient != nil && wait == 0 {
 			continue
 		}
-		if shorter && room == maxReachLocks {
+		if differs && room == maxReachLocks {
 			p.set("lock_timeout", milliseconds(wait))
 		}
 		room -= t.reach.locks
 		p.query(&t.reach.Statement, step{role: forReach, table: t, bindOnly: true})
 	}
-	if shorter && room < maxReachLocks {
+	if differs && room < maxReachLocks {
 		p.set("lock_timeout", millisecondsOrNone(p.job.LockWait))
 	}
 }
