@@ -52,7 +52,7 @@ A flush checks its tables ahead of its rows and behind them. A row that waited f
 
 - **The locks.** One prepared `EXPLAIN WITH a AS (DELETE FROM ONLY ..), .. SELECT` is bound and never run. That takes the locks without a plan, a policy or a right on the tables, and in no further round trip.
   It has the 32 newest partitions of each table, and a flush has 256 such locks at most. If one cannot be had, the table's flushes go without for a second, and wait 2 ms for any lock.
-  A patient flush checks each table ahead of its first row, in the order that the client's own statements would lock them. It waits up to 400 ms for the further locks, tries its row without them, and so on.
+  A patient flush checks each table ahead of its first row, in the order that the client's own statements would lock them. It waits up to 400 ms for the further locks, tries its row without them, and after four such turns waits without them.
   It never holds them in a long wait for a row, which [closed deadlocks](bugs/error-patient-flush-deadlocks-on-a-table-that-its-row-has-not-reached.md). A migration during that wait is left to the proof.
 - **The proof.** After a rollback behind rows, a table with code or partitions is verified, which costs that rollback a round trip. If it has changed, the statement is proved anew, as a convoy's read is. Unless a rollback undoes all that it can do, its rows get 40001.
 

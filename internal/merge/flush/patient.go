@@ -55,7 +55,7 @@ func (b *Backend) flushInTries(job *Job, w *Waiter) Result {
 		return r, !b.lost && !job.Rows[0].RunsOnce && (isLockFailure(r.Err) || r.missedReach && !wire.HasCode(r.Err, wire.CodeCancelled))
 	}
 	wait := min(longestReachWait, cmp.Or(w.StatementTimeout/8, longestReachWait), cmp.Or(w.LockTimeout/8, longestReachWait))
-	for {
+	for range reachTries {
 		result, waited := try(wait, unlockedWait)
 		if !waited {
 			return result

@@ -20,6 +20,8 @@ const (
 	unlockedWait = 2 * time.Millisecond
 	// A patient flush waits at most so long for them, and tries in between whether its row can do without.
 	longestReachWait = 400 * time.Millisecond
+	// After so many turns it waits without them, since it may need a place in the queue of a busy row.
+	reachTries = 4
 )
 
 // reach is the locks that a table's rows may take besides its own.
