@@ -4,10 +4,12 @@ import "strings"
 
 // A look reads the locks of all connections, and each node needs one about twice a second. So among many nodes one that has found
 // nobody waiting for long says until when that holds, by an advisory lock that is named after the time. The others only try those names.
-// The lock lasts until its backend's next look. See journal/polls.md.
+// The lock lasts until its backend's next look, which comes early to renew it. See journal/polls.md.
 
 // sharesFrom is the number of nodes from which their looks are worth sharing.
 const sharesFrom = 8
+
+const longestBulletin = 3 * lookLasts
 
 // sharedLookStatement is lookStatement, but reads no lock if such a bulletin stands. A further row then has the time that is left.
 // A bulletin's keys are the deadlock_timeout for which it holds, and its end in tenths of a second.
@@ -29,7 +31,7 @@ WHERE CASE WHEN pg_catalog.pg_advisory_unlock_all() IS NULL OR lasts IS NOT NULL
   ELSE pg_catalog.pg_try_advisory_lock(class, pg_catalog.floor(now OPERATOR(pg_catalog.+) LEAST((timeout OPERATOR(pg_catalog.*) 0.4) OPERATOR(pg_catalog.-) longest, 4)
     OPERATOR(pg_catalog.+) LEAST(timeout OPERATOR(pg_catalog.*) 0.2, 2))::pg_catalog.int4) END`}
 
-// ticketedLookStatement is that for a backend with a ticket, which it must keep. Its last bulletin went when it took that.
+// ticketedLookStatement is that for a backend with a ticket, which it must keep. Its old bulletins go when it takes a later one.
 var ticketedLookStatement = Statement{Params: lookStatement.Params, SQL: strings.Replace(sharedLookStatement.SQL, "pg_catalog.pg_advisory_unlock_all() IS NULL OR ", "", 1)}
 
 // NoteNodes takes the number of nodes that use the server.

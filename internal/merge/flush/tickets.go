@@ -25,17 +25,19 @@ FROM pg_database WHERE datname = current_database()`
 
 	// Counting the connections costs as much as a small flush.
 	recountTime = 10 * time.Second
+	// In this time a backend gathers a dozen locks at most, of names and bulletins.
+	untidyTime = 3 * time.Second
 )
 
 var (
-	// It first drops what the backend's last ticket has left. Its taker also locks a name for the ticket and the second, by which
+	// If $1, it first drops what the backend's earlier tickets and looks have left. Its taker also locks a name for the ticket and the second, by which
 	// others can tell that it is in use. If there is none, the second column says whether most have been taken this second or the last.
-	takeTicket = Statement{light: true, SQL: strings.NewReplacer("{class}", ticketClass, "{count}", ticketCount).Replace(`SELECT ticket,
+	takeTicket = Statement{light: true, Params: []uint32{pgtype.BoolOID}, SQL: strings.NewReplacer("{class}", ticketClass, "{count}", ticketCount).Replace(`SELECT ticket,
   CASE WHEN ticket IS NOT NULL THEN pg_catalog.pg_try_advisory_lock_shared(pg_catalog.int4pl({class}, ticket), now) ELSE (
     SELECT pg_catalog.count(*) OPERATOR(pg_catalog.>) pg_catalog.int4div({count}, 2) FROM pg_catalog.generate_series(pg_catalog.int4pl({class}, 1), pg_catalog.int4pl({class}, {count})) AS name
     WHERE NOT (pg_catalog.pg_try_advisory_xact_lock(name, now) AND pg_catalog.pg_try_advisory_xact_lock(name, pg_catalog.int4mi(now, 1)))) END
 FROM (SELECT (pg_catalog.date_part('epoch', pg_catalog.statement_timestamp()) OPERATOR(pg_catalog.-) 2e9)::pg_catalog.int4 AS now, (
-  SELECT ticket FROM (SELECT pg_catalog.generate_series(1, {count}) AS ticket FROM pg_catalog.pg_advisory_unlock_all() OFFSET 0) AS tickets
+  SELECT ticket FROM (SELECT pg_catalog.generate_series(1, {count}) AS ticket FROM (SELECT CASE WHEN $1 THEN pg_catalog.pg_advisory_unlock_all() END OFFSET 0) AS tidied OFFSET 0) AS tickets
   WHERE pg_catalog.pg_try_advisory_lock({class}, ticket) LIMIT 1) AS ticket OFFSET 0) AS taken`)}
 	returnTicket = Statement{light: true, SQL: "SELECT FROM pg_catalog.pg_advisory_unlock(" + ticketClass + ", $1)", Params: []uint32{pgtype.Int4OID}}
 )
@@ -67,7 +69,7 @@ func (b *Backend) TakeTicket(of *Tickets, now time.Duration) (claims int, soon b
 		}
 		ticket, soon = slices.Clone(p.values[0]), p.values[1][0] == 1
 		return nil
-	}})
+	}}, b.tidies(now))
 	if p.runHarmless() != nil {
 		if !b.lost { // as for a role without the right
 			of.claims.Store(0)
@@ -78,6 +80,16 @@ func (b *Backend) TakeTicket(of *Tickets, now time.Duration) (claims int, soon b
 		return 0, soon
 	}
 	return claims, false
+}
+
+// tidies returns takeTicket's parameter. A bulletin stays while it is of use, or all other nodes would read the locks.
+// But a backend that keeps renewing one has to drop the old ones some time.
+func (b *Backend) tidies(now time.Duration) []byte {
+	if now < b.postedAt+longestBulletin && now < b.tidiedAt+untidyTime {
+		return []byte{0}
+	}
+	b.tidiedAt = now
+	return []byte{1}
 }
 
 // ReturnTicket follows the end of those flushes. If it fails, the backend is Lost.

@@ -3,6 +3,7 @@ package flush
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,7 +104,7 @@ func TestTicketsAreWorthWaitingForOnlyWhileTheyChangeHands(t *testing.T) {
 		}
 		harness.Eventually(t, "tickets that are in use", func() bool {
 			for _, c := range holders {
-				c.MustQuery(t, takeTicket.SQL)
+				c.MustQuery(t, strings.ReplaceAll(takeTicket.SQL, "$1", "true"))
 			}
 			return comesSoon()
 		})
