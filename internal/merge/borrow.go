@@ -29,6 +29,9 @@ func (q *queue) borrowClaims(l lease, since time.Duration) (claims int, pause ti
 
 // takeClaims returns n if a flush may make so many, and otherwise zero. The caller must return the node's own among them.
 func (f *flight) takeClaims(n int) (all, own int) {
+	if f.borrowed > 0 && !f.backend.HasTicket() { // it was spent on a commit that failed
+		f.borrowed = 0
+	}
 	lacking := max(0, n-f.borrowed)
 	if own = f.engine.load.takeClaims(lacking); own < lacking {
 		return 0, 0

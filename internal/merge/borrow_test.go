@@ -25,6 +25,8 @@ func (l *modelLease) TakeTicket(_ *flush.Tickets, _ time.Duration) (claims int, 
 	return l.borrowed, l.borrowed == 0
 }
 
+func (l *modelLease) HasTicket() bool { return l.borrowed > 0 }
+
 func (l *modelLease) ReturnTicket() {
 	l.mu.Lock()
 	defer l.mu.Unlock()

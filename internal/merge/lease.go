@@ -41,6 +41,7 @@ type lease interface {
 	ParentIsLocked(s *flush.Shape, wait time.Duration) bool
 	EndStuckFlushes() (ended int, waiting bool)
 	TakeTicket(of *flush.Tickets, now time.Duration) (claims int, soon bool)
+	HasTicket() bool
 	ReturnTicket()
 	Lost() bool
 	MayHaveStored() bool

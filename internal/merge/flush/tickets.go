@@ -21,7 +21,7 @@ const (
 	ticketClass = "1885823860"
 	// Advisory locks are a database's own. So its tickets stand for a third of the slots that its connections do.
 	ticketClaimsSQL = `SELECT (pg_stat_get_db_numbackends(oid) * current_setting('max_locks_per_transaction')::int8 / 3 / $1::int8)::text
-FROM pg_database WHERE datname = current_database()`
+FROM pg_database WHERE datname = current_database() AND has_function_privilege('pg_advisory_unlock(int4, int4)', 'EXECUTE')`
 
 	// Counting the connections costs as much as a small flush.
 	recountTime = 10 * time.Second
@@ -39,7 +39,9 @@ var (
 FROM (SELECT (pg_catalog.date_part('epoch', pg_catalog.statement_timestamp()) OPERATOR(pg_catalog.-) 2e9)::pg_catalog.int4 AS now, (
   SELECT ticket FROM (SELECT pg_catalog.generate_series(1, {count}) AS ticket FROM (SELECT CASE WHEN $1 THEN pg_catalog.pg_advisory_unlock_all() END OFFSET 0) AS tidied OFFSET 0) AS tickets
   WHERE pg_catalog.pg_try_advisory_lock({class}, ticket) LIMIT 1) AS ticket OFFSET 0) AS taken`)}
-	returnTicket = Statement{light: true, SQL: "SELECT FROM pg_catalog.pg_advisory_unlock(" + ticketClass + ", $1)", Params: []uint32{pgtype.Int4OID}}
+	returnTicket = Statement{light: true, SQL: "SELECT pg_catalog.pg_advisory_unlock(" + ticketClass + ", $1)", Params: []uint32{pgtype.Int4OID}}
+	// It leaves the ticket to the transaction.
+	spendTicket = Statement{light: true, SQL: returnTicket.SQL + " WHERE pg_catalog.pg_try_advisory_xact_lock(" + ticketClass + ", $1) IS NOT NULL", Params: returnTicket.Params}
 )
 
 // Tickets is what those of a database are worth. It is safe for concurrent use.
@@ -91,6 +93,16 @@ func (b *Backend) tidies(now time.Duration) []byte {
 	b.tidiedAt = now
 	return []byte{1}
 }
+
+// spendTicket is a flush's last step. The ticket is then free as soon as the claims are, without a further round trip.
+func (p *program) spendTicket() {
+	if b := p.backend; p.job.SpendsTicket && b.ticket != nil {
+		p.query(&spendTicket, step{onTag: func(*program, *step, []byte) { b.ticket = nil }}, b.ticket)
+	}
+}
+
+// HasTicket reports whether the last one is neither spent nor returned.
+func (b *Backend) HasTicket() bool { return b.ticket != nil }
 
 // ReturnTicket follows the end of those flushes. If it fails, the backend is Lost.
 func (b *Backend) ReturnTicket() {

@@ -44,6 +44,16 @@ func TestTicketsAreNeverOverdrawn(t *testing.T) {
 			t.Errorf("a look has failed, or left %d tickets", ticketsHeld(t, db))
 		}
 
+		p.begin()
+		p.job.SpendsTicket = true
+		p.spendTicket()
+		if p.pause(time.Minute) != nil || ticketsHeld(t, db) != count || backends[0].HasTicket() {
+			t.Errorf("a ticket that is spent must last until the commit, but %d are held", ticketsHeld(t, db))
+		}
+		if p.runHarmless() != nil || ticketsHeld(t, db) != count-1 {
+			t.Errorf("%d tickets are held after that commit", ticketsHeld(t, db))
+		}
+
 		for _, b := range backends {
 			b.ReturnTicket()
 		}
