@@ -7,16 +7,16 @@ import (
 
 // While other backlogs have all tickets, a flight waits for one: its small batch would take cores that their large ones use better.
 const (
-	askingGap        = time.Millisecond // between two requests of any nodes
 	longestBorrowing = 2 * time.Second
+	// The gap between two requests of any nodes. The server keeps them in no order, so a queue that has been behind for longer asks more often.
+	widestAskingGap, leastAskingGap = 2 * time.Millisecond, time.Millisecond / 2
+	gapHalving                      = time.Second
 )
 
 // borrowClaims asks for those that a backlog lacks for one large batch; see flush.Tickets. It returns how many it has got,
 // or else after how long to ask again. Rows that arrive meanwhile still join the batch.
 func (q *queue) borrowClaims(l lease, since time.Duration) (claims int, pause time.Duration) {
-	q.mu.Lock()
-	lacks := q.rows.LacksRoom()
-	q.mu.Unlock()
+	behind, lacks := q.lacksRoom()
 	if !lacks {
 		return 0, 0
 	}
@@ -24,7 +24,24 @@ func (q *queue) borrowClaims(l lease, since time.Duration) (claims int, pause ti
 	if !soon || q.engine.now() > since+longestBorrowing {
 		return claims, 0
 	}
-	return 0, time.Duration((0.5 + rand.Float64()) * float64(q.engine.server.nodes()) * float64(askingGap))
+	return 0, time.Duration((0.5 + rand.Float64()) * float64(q.engine.server.nodes()) * float64(askingGap(behind)))
+}
+
+// lacksRoom reports whether the reserved flight does, and for how long all of the queue's have.
+func (q *queue) lacksRoom() (behind time.Duration, lacks bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := q.engine.now()
+	if lacks = q.rows.LacksRoom(); !lacks {
+		q.behindSince = 0
+	} else if q.behindSince == 0 {
+		q.behindSince = now
+	}
+	return now - q.behindSince, lacks
+}
+
+func askingGap(behind time.Duration) time.Duration {
+	return max(leastAskingGap, time.Duration(float64(widestAskingGap)/(1+float64(behind)/float64(gapHalving))))
 }
 
 // takeClaims returns n if a flush may make so many, and otherwise zero. The caller must return the node's own among them.

@@ -50,3 +50,28 @@ func TestBusyServerIsNotTakenForAFarOne(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeThatIsBehindKeepsItsRoom(t *testing.T) {
+	const nodes, connections, own = 100, 400, 1000
+	const equal = connections * usualLocks / 2 / nodes
+	for name, c := range map[string]struct {
+		all         int64
+		gap         time.Duration // between its readings
+		least, most int64
+	}{
+		"just under an equal share": {all: (nodes + 2) * own, gap: time.Second / 2, least: equal * 95 / 100, most: equal},
+		"it waits for tickets":      {all: nodes * own, gap: longestBorrowing, least: equal - 1, most: equal},
+		"an old share is no more":   {all: 2 * own, gap: longestBorrowing, least: equal - 1, most: equal},
+		"a share that is too old":   {all: nodes * own, gap: time.Minute, least: usualLocks, most: usualLocks},
+	} {
+		l, m := load{connections: connections}, &model{database: &database{engines: nodes}, flushing: make(chan struct{}, 1)}
+		l.init(m)
+		for i := range int64(20) {
+			l.own.Add(own)
+			l.record(time.Duration(i+1)*c.gap, reading{written: 1 + i*c.all})
+		}
+		if l.fit(m, 21*c.gap); l.maxClaims.Load() < c.least || l.maxClaims.Load() > c.most {
+			t.Errorf("%s: room for %d claims, want %d to %d", name, l.maxClaims.Load(), c.least, c.most)
+		}
+	}
+}

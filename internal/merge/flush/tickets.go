@@ -16,12 +16,15 @@ import (
 // that has one only leaves fewer. See journal/tickets-for-a-backlog.md.
 
 const (
-	// ticketCount is enough flushes to keep eight cores at work, while the others wait for their commits.
-	ticketCount = "16"
+	// So many flushes keep eight cores at work, while the others wait for their commits. More do so behind a standby too,
+	// but smaller ones would cost more, so there are more only if each is still worth ampleTicket claims.
+	fewestTickets, mostTickets, ampleTicket = 16, 24, 256
+
 	ticketClass = "1885823860"
 	// Advisory locks are a database's own. So its tickets stand for a third of the slots that its connections do.
-	ticketClaimsSQL = `SELECT (pg_stat_get_db_numbackends(oid) * current_setting('max_locks_per_transaction')::int8 / 3 / $1::int8)::text
+	ticketClaimsSQL = `SELECT (pg_stat_get_db_numbackends(oid) * current_setting('max_locks_per_transaction')::int8 / $1::int8)::text
 FROM pg_database WHERE datname = current_database() AND has_function_privilege('pg_advisory_unlock(int4, int4)', 'EXECUTE')`
+	ticketsPart = "3"
 
 	// Counting the connections costs as much as a small flush.
 	recountTime = 10 * time.Second
@@ -30,9 +33,9 @@ FROM pg_database WHERE datname = current_database() AND has_function_privilege('
 )
 
 var (
-	// If $1, it first drops what the backend's earlier tickets and looks have left. Its taker also locks a name for the ticket and the second, by which
+	// There are $2. If $1, it first drops what the backend's earlier tickets and looks have left. Its taker also locks a name for the ticket and the second, by which
 	// others can tell that it is in use. If there is none, the second column says whether most have been taken this second or the last.
-	takeTicket = Statement{light: true, Params: []uint32{pgtype.BoolOID}, SQL: strings.NewReplacer("{class}", ticketClass, "{count}", ticketCount).Replace(`SELECT ticket,
+	takeTicket = Statement{light: true, Params: []uint32{pgtype.BoolOID, pgtype.Int4OID}, SQL: strings.NewReplacer("{class}", ticketClass, "{count}", "$2").Replace(`SELECT ticket,
   CASE WHEN ticket IS NOT NULL THEN pg_catalog.pg_try_advisory_lock_shared(pg_catalog.int4pl({class}, ticket), now) ELSE (
     SELECT pg_catalog.count(*) OPERATOR(pg_catalog.>) pg_catalog.int4div({count}, 2) FROM pg_catalog.generate_series(pg_catalog.int4pl({class}, 1), pg_catalog.int4pl({class}, {count})) AS name
     WHERE NOT (pg_catalog.pg_try_advisory_xact_lock(name, now) AND pg_catalog.pg_try_advisory_xact_lock(name, pg_catalog.int4mi(now, 1)))) END
@@ -46,8 +49,15 @@ FROM (SELECT (pg_catalog.date_part('epoch', pg_catalog.statement_timestamp()) OP
 
 // Tickets is what those of a database are worth. It is safe for concurrent use.
 type Tickets struct {
-	claims atomic.Int64
+	claims atomic.Int64 // of all together
 	till   atomic.Int64 // when to ask again
+}
+
+// divide returns how many there are, and the claims of each.
+func (t *Tickets) divide() (count, claims int) {
+	all := int(t.claims.Load())
+	count = min(max(all/ampleTicket, fewestTickets), mostTickets)
+	return count, all / count
 }
 
 // TakeTicket returns how many claims the backend's flushes may make beyond its node's own, until ReturnTicket.
@@ -55,11 +65,12 @@ type Tickets struct {
 func (b *Backend) TakeTicket(of *Tickets, now time.Duration) (claims int, soon bool) {
 	if int64(now) >= of.till.Load() {
 		of.till.Store(int64(now + recountTime))
-		text, _ := b.Query(ticketClaimsSQL, ticketCount) // without an answer they are worth nothing
+		text, _ := b.Query(ticketClaimsSQL, ticketsPart) // without an answer they are worth nothing
 		worth, _ := strconv.ParseInt(string(text), 10, 64)
 		of.claims.Store(worth)
 	}
-	if claims = int(of.claims.Load()); claims == 0 || b.lost {
+	count, claims := of.divide()
+	if claims == 0 || b.lost {
 		return 0, false
 	}
 	var ticket []byte
@@ -71,7 +82,7 @@ func (b *Backend) TakeTicket(of *Tickets, now time.Duration) (claims int, soon b
 		}
 		ticket, soon = slices.Clone(p.values[0]), p.values[1][0] == 1
 		return nil
-	}}, b.tidies(now))
+	}}, b.tidies(now), appendInt32(nil, count))
 	if p.runHarmless() != nil {
 		if !b.lost { // as for a role without the right
 			of.claims.Store(0)

@@ -19,13 +19,13 @@ func ticketsHeld(t *testing.T, db harness.Target) int {
 func TestTicketsAreNeverOverdrawn(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
 		const worth = 100
-		count, _ := strconv.Atoi(ticketCount)
+		const count = fewestTickets
 		db := pg.NewDatabase(t, "CREATE TABLE t ()")
 		var (
 			tickets  Tickets
 			backends []*Backend
 		)
-		tickets.claims.Store(worth)
+		tickets.claims.Store(count * worth)
 		tickets.till.Store(1)
 		db.Dial(t).MustQuery(t, fmt.Sprintf("SELECT pg_advisory_lock(%s, generate_series(3, %d))", ticketClass, count))
 		for _, want := range []int{worth, worth, 0} {
@@ -93,13 +93,13 @@ func TestTicketsFollowTheDatabasesConnectionsAndTheRolesRights(t *testing.T) {
 
 func TestTicketsAreWorthWaitingForOnlyWhileTheyChangeHands(t *testing.T) {
 	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
-		count, _ := strconv.Atoi(ticketCount)
+		const count = fewestTickets
 		db := pg.NewDatabase(t, "CREATE TABLE t ()")
 		var (
 			tickets Tickets
 			holders []*harness.Client
 		)
-		tickets.claims.Store(1)
+		tickets.claims.Store(count)
 		tickets.till.Store(1)
 		for range count {
 			holders = append(holders, db.Dial(t))
@@ -114,10 +114,42 @@ func TestTicketsAreWorthWaitingForOnlyWhileTheyChangeHands(t *testing.T) {
 		}
 		harness.Eventually(t, "tickets that are in use", func() bool {
 			for _, c := range holders {
-				c.MustQuery(t, strings.ReplaceAll(takeTicket.SQL, "$1", "true"))
+				c.MustQuery(t, strings.NewReplacer("$1", "true", "$2", strconv.Itoa(count)).Replace(takeTicket.SQL))
 			}
 			return comesSoon()
 		})
 		harness.Eventually(t, "their holders to count as stuck", func() bool { return !comesSoon() })
+	})
+}
+
+func TestThereAreMoreTicketsOnlyIfEachIsAmple(t *testing.T) {
+	for all, want := range map[int64]string{0: "16 0", 3200: "16 200", 5120: "20 256", 6400: "24 266", 48000: "24 2000"} {
+		var tickets Tickets
+		if tickets.claims.Store(all); fmt.Sprint(tickets.divide()) != want {
+			t.Errorf("%d claims are divided into %s, want %s", all, fmt.Sprint(tickets.divide()), want)
+		}
+	}
+}
+
+func TestTicketLeavesAFreshBulletinButNoOldOne(t *testing.T) {
+	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+		db := pg.NewDatabase(t, "CREATE TABLE t ()")
+		b, _ := newRow(t, db, "")
+		var tickets Tickets
+		tickets.claims.Store(fewestTickets)
+		tickets.till.Store(int64(time.Hour))
+		for _, c := range []struct {
+			now, age time.Duration
+			stays    string
+		}{{time.Minute, longestBulletin, "0"}, {time.Minute + time.Second, 0, "1"}, {time.Minute + untidyTime, 0, "0"}} {
+			_, err := b.Query("SELECT pg_advisory_lock($1::int, 1)::text", "77")
+			harness.Must(t, err)
+			b.postedAt = c.now - c.age
+			b.TakeTicket(&tickets, c.now)
+			b.ReturnTicket()
+			if n := db.Value(t, "SELECT count(*) FROM pg_locks JOIN pg_database d ON d.oid = database WHERE datname = current_database() AND classid = 77"); n != c.stays {
+				t.Errorf("%+v: %s bulletins stand", c, n)
+			}
+		}
 	})
 }
