@@ -17,6 +17,8 @@ import (
 const (
 	// othersWoken is how many rows that have met other locks try again for each lock that has gone.
 	othersWoken = 4
+	// mostAsking is how many rows of a hot key wait on backends. A lone pair may need different locks, and both keep their places.
+	mostAsking = 2
 	// maxReleases is how often a row goes back among free ones. After that, it may need another lock than its like do.
 	maxReleases = 3
 )
@@ -50,7 +52,7 @@ type pauses struct {
 	}
 }
 
-// begin starts a pause, which end must follow. A row that may follow asks for no backend while another of its line does.
+// begin starts a pause, which end must follow. A row that may follow asks for no backend while enough of its line do.
 func (all *pauses) begin(lane pool.Table, lock lockID, mayFollow bool) *pause {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -65,7 +67,7 @@ func (all *pauses) begin(lane pool.Table, lock lockID, mayFollow bool) *pause {
 		l = &line{paused: map[*pause]struct{}{}}
 		all.lanes[lane][lock] = l
 	}
-	p := &pause{lane: lane, lock: lock, asks: !mayFollow || lock == 0 || l.asking == 0}
+	p := &pause{lane: lane, lock: lock, asks: !mayFollow || lock == 0 || l.asking < mostAsking}
 	p.woken, p.wake = context.WithCancel(context.Background())
 	if l.paused[p] = struct{}{}; p.asks {
 		l.asking++

@@ -8,6 +8,6 @@ Case: hang-upserts-of-a-hot-key-wait-long-after-its-lock-has-gone
 
 **Cause.** A row that had been blocked stayed among the retries, which went 64 to a commit and did not fold. Others sat out pauses of up to 8 s, or took the row with a commit each, so that flushes timed out behind them.
 
-**Fix.** A row that gets past a lock wakes those that have met it, and they go back to their usual queue. For a hot key only one row of a node waits on a backend. See [after a lock](../after-a-lock.md).
+**Fix.** A row that gets past a lock wakes those that have met it, and they go back to their usual queue. For a hot key only two rows of a node wait on backends. See [after a lock](../after-a-lock.md).
 
 **Test.** `TestCrowdMergesOnceItsLockHasGone`, and the case in `test/known/timed`.
