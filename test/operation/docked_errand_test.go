@@ -39,11 +39,11 @@ func TestErrandsAreAnsweredInTheDock(t *testing.T) {
 	play(harness.Query("DEALLOCATE s"), prepare, prepare)
 }
 
-func TestDockedClientsReadRidesWithoutACrowd(t *testing.T) {
+func TestDockedClientsLoneReadPassesThrough(t *testing.T) {
 	t.Parallel()
 	c := dock(t, newSite(t))
 	stored := 0
-	harness.Eventually(t, "reads that come one at a time to be merged", func() bool {
+	for range 3 {
 		c.park(t)
 		c.console.Exec(t, "RESUME")
 		for _, client := range c.clients {
@@ -53,6 +53,8 @@ func TestDockedClientsReadRidesWithoutACrowd(t *testing.T) {
 		for _, client := range c.clients {
 			wantRows(t, client.MustQuery(t, "SELECT count(*) FROM events"), strconv.Itoa(stored))
 		}
-		return c.Metrics(t).Sum("pgcarpool_reads_total", `outcome="merged"`) > 0
-	})
+	}
+	if merged := c.Metrics(t).Sum("pgcarpool_reads_total", `outcome="merged"`); merged > 0 {
+		t.Errorf("%v reads that came one at a time have had a convoy", merged)
+	}
 }

@@ -74,14 +74,14 @@ func (d *Depot) join(key laneKey, c Client) *lane {
 		q = newLane(d, key, c)
 		d.lanes[key] = q
 	}
-	q.members.Add(1)
+	q.members++
 	return q
 }
 
 func (d *Depot) leave(q *lane) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if q.members.Add(-1) == 0 {
+	if q.members--; q.members == 0 {
 		delete(d.lanes, q.key)
 		q.forms.clear()
 	}

@@ -22,7 +22,7 @@ type lane struct {
 	dialect   sqltext.Dialect
 	timeout   time.Duration // for each read
 	newDriver func() Driver
-	members   atomic.Int32 // changed under depot.mu
+	members   int // under depot.mu
 	forms     forms
 	question  question
 

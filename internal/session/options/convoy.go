@@ -7,7 +7,7 @@ import (
 
 // Convoy says when reads merge, and how long they may hold up each other.
 type Convoy struct {
-	From    int           `name:"convoy-from" default:"16" help:"How many reads of one role and set of settings must be under way before further ones are merged. For a client whose writes are being merged, as many clients that have read are enough. With 0, all are merged that can be."`
+	From    int           `name:"convoy-from" default:"16" help:"How many reads of one role and set of settings must be under way before further ones are merged. With 0, all are merged that can be."`
 	Timeout time.Duration `name:"convoy-timeout" default:"50ms" help:"How long a read may run among others before it is stopped, and runs alone. With 0, no read is merged."`
 }
 
