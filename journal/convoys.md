@@ -114,7 +114,7 @@ With 200 pgbench clients and three reads in each pipeline, on four busy cores, 2
 
 **A client on [lent backends](lent-backends.md) rides too.** Its lane's driver has simply made the lent settings. A convoy already confirms each proof before any answer, so it only has to refuse what could reset one. A client whose pool is scarce and does not yet lend still passes through, since only leases show the pool when to begin. The gain was not measured.
 
-**A docked client's read rides without a crowd,** if its lane has `convoy-from` clients. A convoy for one read cost the server 88 µs and the node 78, and a lease 128 and 101, in one run each.
+**A docked client's read rides without a crowd,** if its lane has `convoy-from` clients. A convoy for one read cost the server 88 µs and the node 78, and a lease 128 and 101, in one run each. That was [undone](six-times-direct.md#two-designs) once convoys had become dearer.
 
 **24 clients still get about half of PgBouncer's rate,** for a target of 0.9. They wait for each answer, so only a request's latency counts: 0.28 ms through PgBouncer. On an 8-core primary:
 

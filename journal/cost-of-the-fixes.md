@@ -33,3 +33,28 @@ So that check may cost the application, whose flushes have many tables, some 5%.
 The convoys' further round trip came after both. It does not show over loopback, and will on a distant server.
 
 Not measured: the further round trip under `role-map`, the plans that `ANALYZE` now ends, and the sweeps for custom settings on a huge catalog.
+
+## Profiled, and what came back
+
+**The call** lost the plans that it had shared, [as was meant](nothing-runs-twice.md). Each lease now drops all plans, so the check behind it is planned again too: 204 µs where it took 72, on four busy cores. None of that is waste.
+
+**Transactions** cost the server as much as before, and the node more. Behind a queue for backends each write is judged for [a late time](one-judge-of-times.md), and the judge remembered its answers by the whole text.
+So a text with literals was judged anew each time, which took 26% of the node in TPC-B and 15% for the insert.
+
+| Option | Verdict |
+|---|---|
+| Look for dangerous words first, as 0.4.0 did | That list was the cause of the losses |
+| Skip the judge where no clock is reached | Both loads store the time |
+| **Judge the text with a stand-in for each whole number and each string that means nothing** | Chosen. Only "no risk" is shared, and any other literal stays. The judge now takes 4% in both |
+
+A test puts each of some 40 literals in each place of every write in the proofs' test data, and compares the two judgements. It fails if the stand-ins forget that a number is 60 or more.
+The builds took turns on the 32 cores, with the `pgbench` command above. The host was busy in the first pair.
+
+| | Before | After |
+|---|---|---|
+| TPC-B, thousand a second | 3.4, 3.3, 3.8 | 3.9, 3.7, 4.7 |
+| Its µs on the node | 954, 1,002, 876 | 733, 811, 639 |
+| The insert, thousand a second | 10.9, 11.2, 11.8 | 11.1, 10.7, 13.0 |
+| Its µs on the node | 327, 306, 298 | 290, 315, 253 |
+
+The insert's gain is within the spread. The application was not profiled.

@@ -7,7 +7,7 @@
 
 | Target | State | Designs | What stops it |
 |---|---|---|---|
-| 6 times direct for 70 s over a checkpoint, with a p99 of 25 ms | Missed in one run | [Flushes priced for the whole node](held-rate.md#before-and-after-batches-were-priced-for-the-whole-node); [look-ups on a warm backend](disturbances.md#analyze); [*no reaction to a stall*, and the server's settings](tail-of-a-checkpoint.md#a-checkpoint) | It [takes 80% of the server](held-rate.md#the-limit), so a backlog drains slowly. [Ready-made `COPY`](held-rate.md#what-the-server-alone-can-hold) holds it on two loads of five |
+| 6 times direct for 70 s over a checkpoint, with a p99 of 25 ms | Missed in one run | [Flushes priced for the whole node](held-rate.md#before-and-after-batches-were-priced-for-the-whole-node); [look-ups on a warm backend](disturbances.md#analyze); [*no reaction to a stall*, and the server's settings](tail-of-a-checkpoint.md#a-checkpoint); [no convoy for a lone read, and *no hurry after a brief lock*](six-times-direct.md#two-designs) | It [takes 80% of the server](held-rate.md#the-limit), so a backlog drains slowly. [Ready-made `COPY`](held-rate.md#what-the-server-alone-can-hold) holds it on two loads of five |
 | 0.8 of bulk `COPY` | Missed | [One statement for a table](one-statement-a-table.md#what-each-gains); [*one round trip with claims*](one-statement-a-table.md#one-round-trip-with-claims); [*marks and floors on the node*](duplicates-on-the-node.md) | [Duplicates, bad rows and other work](one-statement-a-table.md#the-limit) cost as much as the `COPY` |
 | 0.7 of the rate with 5% transactions | Missed | [A cheaper lease](cheaper-lease.md#designs). [Words first, *the check ahead of the commit*, *kept unnamed writes*](slower-transactions.md#designs), by CPU on four cores | [The client's own transaction](cheaper-lease.md#what-stands-in-the-way) costs more than that allows |
 | A mixed application: 2 times direct | Missed | [Triggers for all zones, solo rows, *a statement for one row*, *no table apart*](mixed-application.md#what-was-built); [one look for many tables](shared-queue.md) | [A quiet table's few rows and a cold lease](mixed-application.md#at-full-size) each cost what a direct statement does |
