@@ -37,6 +37,8 @@ The [patch](a-hundred-in-turn.patch) has that model and the designs that lost. E
 
 That small fleet keeps sixteen tickets, and its rate did not gain: 32,300 and 44,300 rows/s against 40,200 and 44,900 in turn, at 57 and 41 µs against 43 and 39. The machine's load was near 100, and the nodes' own CPU a row varied alike.
 Its flushes rolled back less, 0.3 and 0.1% against 2.4 and 2.5.
+An earlier pair had 48 nodes and 12,000 clients on six crowded cores, with the load, the standby and a delaying relay on one. Both builds collapsed with the server idle: 3,800 rows/s before, and 300 with 24 tickets.
+The second was still in its first studies, and lacked the next section's change. We did not repeat it.
 
 ## Why replays waited
 
@@ -54,7 +56,7 @@ Now the crowd is all who wait for any study. A cold start of 32 nodes with 6,400
 
 | Poll | Change | By itself |
 |---|---|---|
-| The count of waits | `pg_stat_get_activity` clips each backend's query text, a character at a time. It is now called only for those in a transaction | 586 µs against 1,266, with 300 connections, 34 of them in a transaction. It would cost more than before if over a third were |
+| The count of waits | `pg_stat_get_activity` clips each backend's query text, a character at a time. It is now called only for those in a transaction | 586 µs against 1,266, with 300 connections, 34 of them in a transaction. By arithmetic it costs more than before if over a third are |
 | The look at the locks | All nodes' next looks fell due when [the bulletin](polls.md#one-look-for-all-nodes) ended, and each that came during the first one's read then read too. A ticket also dropped its backend's bulletin. Now it stays, and its poster renews it at half its time | None with 32 nodes: about 3 reads a second before and after. By arithmetic a hundred nodes made about 10 |
 | A ticket's return | No transaction of its own | One round trip less for each |
 | The load's reading, made rarer | Lost, in the last line of the model's table | |
