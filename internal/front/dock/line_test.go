@@ -142,12 +142,12 @@ func (w *world) String() string {
 	return fmt.Sprintf("%d clients at %.0f a second, a link of %.0f with a queue of %.0f, a trip of %v, acknowledgments after %v", w.clients, w.rate, w.packets, w.queue, w.trip, w.ack)
 }
 
-// With two packets for each row, none of these links could carry its load.
+// With two packets for each row, none of these links could carry its load. Fewer clients could not fill a queue for longer than ackDelay.
 func TestBusyLinkCatchesUpAfterAStall(t *testing.T) {
 	for seed := range uint64(12) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		w := &world{rate: 3000 + 12000*r.Float64(), queue: 500 + 2000*r.Float64(), trip: time.Duration(r.Int64N(3e6)), flush: time.Duration(2e6 + r.Int64N(10e6))}
-		w.clients, w.packets, w.ack = int(w.rate*(0.06+r.Float64())), w.rate*(1.6+0.35*r.Float64()), time.Duration(r.IntN(2))*40*time.Millisecond
+		w.clients, w.packets, w.ack = int(w.rate*(0.2+r.Float64())), w.rate*(1.6+0.35*r.Float64()), time.Duration(r.IntN(2))*40*time.Millisecond
 		w.begin(seed)
 		w.run(2 * time.Second)
 		w.resumes = w.now + time.Second
@@ -160,8 +160,10 @@ func TestBusyLinkCatchesUpAfterAStall(t *testing.T) {
 
 func TestLinkWithRoomHoldsNoReply(t *testing.T) {
 	for _, trip := range []time.Duration{0, 30 * time.Millisecond, 150 * time.Millisecond} {
-		for _, slow := range []struct{ flush, ack time.Duration }{{5 * time.Millisecond, 200 * time.Millisecond}, {80 * time.Millisecond, 0}} {
-			w := &world{clients: 4000, rate: 5000, packets: 1e6, queue: 1000, trip: trip, flush: slow.flush, ack: slow.ack}
+		for _, slow := range []struct{ flush, ack, think time.Duration }{
+			{5 * time.Millisecond, 200 * time.Millisecond, 0}, {80 * time.Millisecond, 0, 0}, {40 * time.Millisecond, 40 * time.Millisecond, 25 * time.Millisecond},
+		} {
+			w := &world{clients: 1000, rate: 5000, packets: 1e6, queue: 1000, trip: trip, flush: slow.flush, ack: slow.ack, think: slow.think}
 			w.begin(1)
 			if w.run(4 * time.Second); w.held > 0 || w.answered < 15_000 {
 				t.Errorf("%v, flushes of %v: of %d replies, %d were held", w, w.flush, w.answered, w.held)
@@ -170,9 +172,9 @@ func TestLinkWithRoomHoldsNoReply(t *testing.T) {
 	}
 }
 
-// A slow server with clients that all put off their acknowledgments looks just like a full link.
+// A slow server with clients that all put off their acknowledgments for long looks just like a full link.
 func TestWindowThatDoesNotHelpClosesEverMoreSeldom(t *testing.T) {
-	for _, ack := range []time.Duration{40 * time.Millisecond, 200 * time.Millisecond} {
+	for _, ack := range []time.Duration{100 * time.Millisecond, 200 * time.Millisecond} {
 		w := &world{clients: 400, rate: 2500, packets: 1e6, queue: 1000, flush: 80 * time.Millisecond, ack: ack, think: ack - 10*time.Millisecond}
 		w.begin(1)
 		w.run(30 * time.Second)

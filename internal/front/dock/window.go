@@ -7,11 +7,15 @@ import (
 )
 
 // A link that is slower than the allowance fills its queue with replies, and the node's flushes wait behind those on each round trip.
-// So while requests take long and replies are slow to arrive, only so many replies may be on their way as keep that queue short.
-// Neither shows a queue by itself: the server may be slow, and clients may put off their acknowledgments. See journal/a-full-link.md.
+// So once requests take long and many replies are lost or overdue, only so many may be on their way as keep that queue short. See journal/a-full-link.md.
 const (
 	sampleEvery = 8  // replies
 	tookOver    = 64 // requests, for their mean time
+
+	// A client may put off its acknowledgment for ackDelay. The window closes once overdueShare of the last overdueSamples took longer.
+	ackDelay       = 50 * time.Millisecond
+	overdueShare   = 1.0 / 8
+	overdueSamples = 128
 
 	// The window seeks the size at which replies wait in the link for queueTime. It shrinks only once none has been quick for standingTime:
 	// a machine whose host takes its cores delays many replies, but not all, and a smaller window would only leave its link idle.
@@ -24,7 +28,7 @@ const (
 	meanTime   = 4 * time.Second
 
 	// It opens when it has held nothing for calmTime.
-	calmTime = time.Second
+	calmTime = 200 * time.Millisecond
 	// It also does if no reply arrives quickly for vainTime, and vainTrips of the queue up to that. Each time in a row it stays open for longer.
 	vainTime, vainTrips    = 100 * time.Millisecond, 6
 	firstRest, longestRest = 250 * time.Millisecond, 5 * time.Minute
@@ -50,6 +54,7 @@ type window struct {
 	took       time.Duration // the mean from a request until its reply is ready
 	sent, left int           // numbers of replies
 	samples    []sample      // oldest first
+	overdue    float64       // their recent share, while it is open
 	lookedAt   time.Duration
 	trip       time.Duration // of the last sample that was found on its way
 
@@ -74,7 +79,7 @@ func (w *window) ready(took time.Duration) {
 func (w *window) note(to peer, now time.Duration) {
 	w.sent, w.rate, w.owed = w.sent+1, w.rate+1/meanTime.Seconds(), max(0, w.owed-1)
 	if w.size == 0 && (w.took < promptTime || now < w.restTill) {
-		w.left, w.samples = w.sent, nil
+		w.left, w.samples, w.overdue = w.sent, nil, 0
 	} else if w.sent%sampleEvery == 0 {
 		w.samples = append(w.samples, sample{to, w.sent, now})
 	}
@@ -86,8 +91,9 @@ func (w *window) room(replies int, now time.Duration) int {
 	w.at, w.rate, w.owed = now, w.rate*math.Exp(-passed/meanTime.Seconds()), min(w.owed+least*passed, 1+least*queueTime.Seconds())
 	switch since := now - w.lookedAt; {
 	case w.size == 0:
-		if since >= queueTime/2 && w.look(now) > 2*queueTime {
-			w.size, w.closedAfter, w.heldAt, w.quickAt = max(leastWindow, w.rate*queueTime.Seconds()), w.sent, now, now
+		if w.watch(now); w.overdue > overdueShare {
+			w.size = max(leastWindow, w.rate*(queueTime+w.trip).Seconds())
+			w.overdue, w.closedAfter, w.heldAt, w.quickAt, w.longest = 0, w.sent, now, now, 0
 		}
 	case now-w.heldAt > calmTime:
 		w.size = 0
@@ -107,6 +113,22 @@ func (w *window) free() int {
 		return math.MaxInt
 	}
 	return max(0, int(w.size)-(w.sent-w.left))
+}
+
+// watch judges the samples that should have arrived by now.
+func (w *window) watch(now time.Duration) {
+	for len(w.samples) > 0 && now-w.samples[0].sent > ackDelay+w.trip {
+		s := w.samples[0]
+		arrived, trip := s.to.delivery(s.sent)
+		if !arrived {
+			if w.trip = trip; now-s.sent <= ackDelay+trip {
+				return
+			}
+			w.overdue += 1.0 / overdueSamples
+		}
+		w.overdue -= w.overdue / overdueSamples
+		w.left = pop(&w.samples).number
+	}
 }
 
 // look finds the newest sample that has arrived, and returns for how long the next is overdue.
