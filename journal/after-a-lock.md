@@ -13,7 +13,7 @@ Twelve nodes needed no lock at all.
 | A flush waits for a row, or for a core | Its shape was charged and rested, and each row then had a commit of its own | A statement by key is never charged for time. Nor is a function that has ever been quick, or a flush whose keys mostly repeat |
 | A row has been blocked | It stayed among the retries: 64 to a commit, unfolded | Once a row has got past its lock, its like go back to their usual queue. Other retries go as one batch once the first 64 have committed |
 | It finds no backend | It paused for up to 8 s, whatever became of the lock | That row also wakes its like, and four rows with other keys, each of which may wake four more |
-| It finds one | Nine rows a node queued for a hot key with a commit each. Flushes timed out behind them, and their rows took the backends that came free | Two rows of a node wait for a hot key on backends, unless its clients have a `lock_timeout` or a function computes the key. It was one in the runs below |
+| It finds one | Nine rows a node queued for a hot key with a commit each. Flushes timed out behind them, and their rows took the backends that came free | Two rows of a node wait for a hot key on backends, unless its clients have a `lock_timeout`, a function computes the key, or a unit locks other keys too. It was one in the runs below |
 | Many flushes wait for one row | The server keeps no order among them, so some starved for 800 ms. That counted as a slow batch or a bad row, and batches fell to 8 rows or to 1 | They queue for an advisory lock on their hottest key. A statement that starves counts as a wait, and a wait for a turn not as work |
 | Flushes wait for their turn | The lookout took them for sessions near a deadlock, so all others waited for 1 ms and failed | It overlooks them |
 | Rows pile up behind one key | Its stripe was divided, so each node had two flushes in line | A batch of one key divides nothing |
@@ -29,6 +29,7 @@ Guards go by counts of rows and errors, and a suspension ends after 4 s, so they
 - **Take the table's turn for hot keys,** which loose keys already do. That was built first. It also lines up nodes whose hot keys differ, and from within the line that cannot be seen, so it had to lapse after 10 s.
   Twelve nodes then fought again each time, and took 10 s to drain. A turn at the key lines up only those that would wait anyway, so it can last.
 - **Wait longer than 550 ms for a turn.** The flush has its table's lock by then, and must end within the server's `deadlock_timeout`. Taking the turn first would hold it over a round trip. Not built.
+  At first the wait grew with `flush-statement-timeout`. Under 25 s, a turn that a paused node held then cost 17 s a try, and rows got 53000. Now it is capped, and a flush goes without after two misses in a row, however far apart.
 
 **Wrong guess:** that waking and the end of rests would do. They mostly served four nodes, but twelve still had a p99 of 4 to 16 s, with or without a lock.
 

@@ -25,11 +25,11 @@ type shape struct {
 
 	// looseKeys says that two of its upserts have had keys that were equal without looking alike, as under lower().
 	// Its flushes then lock their keys in no common order, and one statement cannot be kept from meeting a key twice.
-	looseKeys    atomic.Bool
-	carefulTill  instant // until then, each of its rows is a statement of its own
-	inTurnTill   instant // until then, its flushes take turns, on all nodes together
-	noTurnTill   instant // but not before then, since one has waited for its turn in vain
-	missedTurnAt instant // see staysInLine
+	looseKeys   atomic.Bool
+	carefulTill instant     // until then, each of its rows is a statement of its own
+	inTurnTill  instant     // until then, its flushes take turns, on all nodes together
+	noTurnTill  instant     // but not before then, since one has waited for its turn in vain
+	missedTurn  atomic.Bool // see staysInLine
 
 	unitTurnsTill instant // inTurnTill for the units that begin with it
 

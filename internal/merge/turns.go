@@ -53,7 +53,7 @@ func (f *flight) staysInLine(s *shape, result *flush.Result, now time.Duration) 
 	if !result.NoTurn || !f.job.Queues {
 		return false
 	}
-	again := f.began < s.missedTurnAt.load()+minQueueingWait
-	s.missedTurnAt.store(now)
+	again := s.missedTurn.Load()
+	s.missedTurn.Store(!again)
 	return !again && !s.table.isBlocked(now)
 }

@@ -46,6 +46,9 @@ func (b *Backend) ParentIsLocked(s *Shape, wait time.Duration) bool {
 // turnWait is how long a flush waits for its turn. With its rows' own waits it must stay below Patience.age.
 const turnWait = 200 * time.Millisecond
 
+// lineWait is how long one that Queues does at most, however long its statements may take. A paused node may have the turn.
+const lineWait = 550 * time.Millisecond
+
 // longerInLine returns how much more a flush that Queues may wait for its turn, and how much older it may then be.
 // With the waits that follow the last test of its age, that is still less than the server's usual deadlock_timeout.
 func (p *program) longerInLine() (turn, age time.Duration) {
@@ -53,7 +56,7 @@ func (p *program) longerInLine() (turn, age time.Duration) {
 		return 0, 0
 	}
 	limit := p.backend.patience.Statement
-	return max(0, limit*11/16-turnWait), limit * 5 / 16
+	return max(0, min(limit*11/16, lineWait)-turnWait), limit * 5 / 16
 }
 
 var (
