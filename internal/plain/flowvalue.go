@@ -151,7 +151,12 @@ func (f *flow) takeRoundedNow(c *cursor) bool {
 // keepsTime reports whether c begins with a type that keeps the microseconds of a time.
 func keepsTime(c cursor) bool {
 	name := lastOf(c.takeName())
-	return (name == "timestamp" || name == "timestamptz") && (!c.is("(") || c.next().is("6"))
+	return (name == "timestamp" || name == "timestamptz") && (!c.is("(") || c.next().isFullPrecision())
+}
+
+// isFullPrecision reports whether the token is the number of digits that a time has after its seconds.
+func (c *cursor) isFullPrecision() bool {
+	return string(c.text()) == "6" && (c.next().done() || c.next().is(")"))
 }
 
 // meaningAt returns that of a constant or a parameter.
@@ -248,7 +253,7 @@ func (f *flow) call(c *cursor, name string) origins {
 	}
 	args := f.read(inside, false)
 	switch {
-	case clocks[name] && !f.own[name], clockWords[name] && inside.is("6"):
+	case clocks[name] && !f.own[name], clockWords[name] && inside.isFullPrecision():
 		return from(theClock, "")
 	case clocks[name], clockWords[name]:
 		return from(theClock, "").via(cut)
