@@ -585,3 +585,9 @@ A model that did not write these read each against the old one. It did not run t
 | `TestDefinitionsComeAndGoUnderLoad` takes only the 55000 that says "may have lost a setting", and dials the spare client ahead | Stricter. A use may now fail only as it can directly in a race with the `DROP` |
 | `TestDDLKeepsNoMemory` samples the heap just after the memo of the catalog's answers has been emptied | As strict: 8 KiB for each change, over 100 in place of 60. The memo is emptied every 10 s by design, and made a sawtooth of 3 MB. A diff of two heap profiles had 96% of a tooth in the readings of tables |
 | `TestListenerIsToldWhenItsOwnBackendSendsTooMany` runs on a node without a state folder | As strict there. With a disk the listener now gets all, which a case shows |
+
+## Changed with the locks of a flush's reach, and with hot keys
+
+| Change | Verdict |
+|---|---|
+| `TestFunctionReplacedInsideAFlushCommitsNothingAndLeavesNothing` waits for a key in place of a table, and expects 40001 | **Weaker,** in step with the product: rows that may have run code which no rollback undoes [are not sent again](nothing-runs-twice.md). It had also lost its check that rows which are sent again get separate transactions. `TestFunctionReplacedInsideAFlushSendsItsRowsAgainApart` now has that |

@@ -10,8 +10,8 @@ import (
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
-// The first row has run the old function when it waits for a key of the log. The others then run the new one, whose lock no rollback frees.
-func TestFunctionReplacedInsideAFlushCommitsNothingAndLeavesNothing(t *testing.T) {
+// replaceInsideAFlush sends three rows. The first has run the old function when it waits for a key of the log, and the others then run a new body.
+func replaceInsideAFlush(t *testing.T, body string, check func(t *testing.T, s *stage, clients []*harness.Client)) {
 	const function = "CREATE OR REPLACE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN NULL; END$$;"
 	schema := "CREATE TABLE t (k int); CREATE TABLE log (k int UNIQUE, id bigint); CREATE TABLE later (k int);" +
 		fmt.Sprintf(function, "INSERT INTO log VALUES (NEW.k); INSERT INTO later VALUES (1)") +
@@ -23,8 +23,16 @@ func TestFunctionReplacedInsideAFlushCommitsNothingAndLeavesNothing(t *testing.T
 		s.admin("BEGIN; INSERT INTO log VALUES (1)")
 		clients := s.gather(s.proxied(), row(1), row(2), row(3))
 		harness.Eventually(t, "the flush to wait", func() bool { return s.flushWaiters() > 0 })
-		s.admin(fmt.Sprintf(function, `INSERT INTO log VALUES (NEW.k, txid_current());
-			PERFORM pg_advisory_lock(nextval('runs')) WHERE current_setting('application_name') = 'pgcarpool flush'`) + "DELETE FROM log; COMMIT")
+		s.admin(fmt.Sprintf(function, body) + "DELETE FROM log; COMMIT")
+		check(t, s, clients)
+	}, slices.Concat(fewBackends, harness.OutwaitLocks)...)
+}
+
+// No rollback frees the new function's lock.
+func TestFunctionReplacedInsideAFlushCommitsNothingAndLeavesNothing(t *testing.T) {
+	const body = `INSERT INTO log VALUES (NEW.k, txid_current());
+		PERFORM pg_advisory_lock(nextval('runs')) WHERE current_setting('application_name') = 'pgcarpool flush'`
+	replaceInsideAFlush(t, body, func(t *testing.T, s *stage, clients []*harness.Client) {
 		for _, client := range clients {
 			expect(t, client, "40001")
 		}
@@ -35,7 +43,20 @@ func TestFunctionReplacedInsideAFlushCommitsNothingAndLeavesNothing(t *testing.T
 			// Locks with two keys are the node's own: among many nodes, a flush backend keeps one.
 			return s.count("SELECT count(*) FROM pg_locks, pg_database d WHERE locktype = 'advisory' AND objsubid = 1 AND database = d.oid AND datname = current_database()") == 0
 		})
-	}, slices.Concat(fewBackends, harness.OutwaitLocks)...)
+	})
+}
+
+// A rollback undoes this new function, so the rows are sent again. It can tell a shared transaction.
+func TestFunctionReplacedInsideAFlushSendsItsRowsAgainApart(t *testing.T) {
+	const body = `INSERT INTO log VALUES (NEW.k, txid_current()); PERFORM nextval('runs') WHERE current_setting('application_name') = 'pgcarpool flush'`
+	replaceInsideAFlush(t, body, func(t *testing.T, s *stage, clients []*harness.Client) {
+		for _, client := range clients {
+			expect(t, client, "")
+		}
+		if got := s.admin("SELECT concat_ws(' ', count(*), count(DISTINCT id), (SELECT is_called FROM runs)) FROM log")[0]; got != "3 3 t" {
+			t.Errorf("want three rows of three transactions, after a flush has run the new function; got %s", got)
+		}
+	})
 }
 
 func TestSlowTriggerPassesThrough(t *testing.T) {
