@@ -591,3 +591,4 @@ A model that did not write these read each against the old one. It did not run t
 | Change | Verdict |
 |---|---|
 | `TestFunctionReplacedInsideAFlushCommitsNothingAndLeavesNothing` waits for a key in place of a table, and expects 40001 | **Weaker,** in step with the product: rows that may have run code which no rollback undoes [are not sent again](nothing-runs-twice.md). It had also lost its check that rows which are sent again get separate transactions. `TestFunctionReplacedInsideAFlushSendsItsRowsAgainApart` now has that |
+| `TestShortTimeoutFailsNoRowBehindOthersLock` gives its crowd twelve locked keys in place of one | It had become weaker without a change: the rows of one key now take two backends, and left others free. It now waits until the crowd queues for a backend |

@@ -33,7 +33,8 @@ func (f *flight) beginsLine(rows []*row, result *flush.Result, now time.Duration
 	} else if starved {
 		result.Cause = batch.BlockedRow
 	}
-	if begins || starved { // rows that passed through would only join the race
+	// Rows that passed through would only join the race. But a timeout may as well be an index's clean-up, which no flush would finish.
+	if hasCleanUp := result.Defers && s.Plan.Code == nil; (begins || starved) && !hasCleanUp {
 		result.Outlasted = nil
 	}
 	return begins

@@ -269,11 +269,14 @@ func TestShortTimeoutFailsNoRowBehindOthersLock(t *testing.T) {
 		const crowd = 12
 		row, free := numbered("UPDATE t SET n = 1 WHERE k = $1"), s.crowd(s.proxied().With("statement_timeout", "18s"), 1)
 		free.warm(row)
-		s.hold("SELECT FROM t WHERE k = 0 FOR UPDATE")
-		for range crowd {
-			s.send(s.proxied().With("statement_timeout", "24s"), row(0))
+		s.admin("INSERT INTO t SELECT generate_series(-100, -1)")
+		s.hold("SELECT FROM t WHERE k < 0 FOR UPDATE")
+		for i := range crowd { // the rows of one key would leave backends free
+			s.send(s.proxied().With("statement_timeout", "24s"), row(-1-i))
 		}
-		harness.Eventually(t, "the crowd to outnumber its backends", func() bool { return s.lockWaiters() > 1 && s.metrics().Parked() > crowd/2 })
+		harness.Eventually(t, "the crowd to outnumber its backends", func() bool {
+			return s.lockWaiters() > 1 && s.metrics().Parked() > crowd/2 && s.metrics().Sum("pgcarpool_backend_waiters", `class="waiter"`) > 0
+		})
 		expectCodes(t, free.send(3, row), nil)
 	}, fewBackends...)
 }
