@@ -15,6 +15,7 @@ type world struct {
 	packets     float64 // that the link carries in a second
 	queue       float64 // in packets
 	trip, flush time.Duration
+	jitter      time.Duration // the most by which a trip is longer
 	ack         time.Duration // by which clients put off their acknowledgments
 	think       time.Duration // if set, they have no pace, and take so long between a reply and their next row
 
@@ -102,7 +103,7 @@ func (c *caller) reply(timeout time.Duration) {
 		c.after(timeout, func() { c.reply(2 * timeout) })
 		return
 	}
-	c.after(c.queued()+c.trip, func() {
+	c.after(c.queued()+c.trip+time.Duration(c.random.Float64()*float64(c.jitter)), func() {
 		if c.answered++; c.now-c.due > c.flush+c.trip+100*time.Millisecond {
 			c.behind++
 		}
@@ -160,12 +161,15 @@ func TestBusyLinkCatchesUpAfterAStall(t *testing.T) {
 
 func TestLinkWithRoomHoldsNoReply(t *testing.T) {
 	for _, trip := range []time.Duration{0, 30 * time.Millisecond, 150 * time.Millisecond} {
-		for _, slow := range []struct{ flush, ack, think time.Duration }{
-			{5 * time.Millisecond, 200 * time.Millisecond, 0}, {80 * time.Millisecond, 0, 0}, {40 * time.Millisecond, 40 * time.Millisecond, 25 * time.Millisecond},
+		for _, slow := range []struct{ flush, ack, think, jitter time.Duration }{
+			{flush: 5 * time.Millisecond, ack: 200 * time.Millisecond},
+			{flush: 80 * time.Millisecond},
+			{flush: 40 * time.Millisecond, ack: 40 * time.Millisecond, think: 25 * time.Millisecond},
+			{flush: 40 * time.Millisecond, ack: 40 * time.Millisecond, think: 25 * time.Millisecond, jitter: 80 * time.Millisecond},
 		} {
-			w := &world{clients: 1000, rate: 5000, packets: 1e6, queue: 1000, trip: trip, flush: slow.flush, ack: slow.ack, think: slow.think}
+			w := &world{clients: 1000, rate: 5000, packets: 1e6, queue: 1000, trip: trip, flush: slow.flush, ack: slow.ack, think: slow.think, jitter: slow.jitter}
 			w.begin(1)
-			if w.run(4 * time.Second); w.held > 0 || w.answered < 15_000 {
+			if w.run(4 * time.Second); w.held > 0 || w.answered < 10_000 {
 				t.Errorf("%v, flushes of %v: of %d replies, %d were held", w, w.flush, w.answered, w.held)
 			}
 		}

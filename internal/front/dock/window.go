@@ -7,15 +7,10 @@ import (
 )
 
 // A link that is slower than the allowance fills its queue with replies, and the node's flushes wait behind those on each round trip.
-// So once requests take long and many replies are lost or overdue, only so many may be on their way as keep that queue short. See journal/a-full-link.md.
+// So once requests take long and a watch has found the link full, only so many may be on their way as keep that queue short. See journal/a-full-link.md.
 const (
 	sampleEvery = 8  // replies
 	tookOver    = 64 // requests, for their mean time
-
-	// A client may put off its acknowledgment for ackDelay. The window closes once overdueShare of the last overdueSamples took longer.
-	ackDelay       = 50 * time.Millisecond
-	overdueShare   = 1.0 / 8
-	overdueSamples = 128
 
 	// The window seeks the size at which replies wait in the link for queueTime. It shrinks only once none has been quick for standingTime:
 	// a machine whose host takes its cores delays many replies, but not all, and a smaller window would only leave its link idle.
@@ -51,10 +46,11 @@ type sample struct {
 
 // window bounds the replies that are on their way. It has no clock.
 type window struct {
+	watch watch // while it is open
+
 	took       time.Duration // the mean from a request until its reply is ready
 	sent, left int           // numbers of replies
 	samples    []sample      // oldest first
-	overdue    float64       // their recent share, while it is open
 	lookedAt   time.Duration
 	trip       time.Duration // of the last sample that was found on its way
 
@@ -78,10 +74,14 @@ func (w *window) ready(took time.Duration) {
 // note counts a reply that leaves.
 func (w *window) note(to peer, now time.Duration) {
 	w.sent, w.rate, w.owed = w.sent+1, w.rate+1/meanTime.Seconds(), max(0, w.owed-1)
-	if w.size == 0 && (w.took < promptTime || now < w.restTill) {
-		w.left, w.samples, w.overdue = w.sent, nil, 0
-	} else if w.sent%sampleEvery == 0 {
-		w.samples = append(w.samples, sample{to, w.sent, now})
+	switch s := (sample{to, w.sent, now}); {
+	case w.size == 0 && (w.took < promptTime || now < w.restTill):
+		w.watch = watch{}
+	case w.sent%sampleEvery != 0:
+	case w.size == 0:
+		w.watch.samples = append(w.watch.samples, s)
+	default:
+		w.samples = append(w.samples, s)
 	}
 }
 
@@ -91,14 +91,14 @@ func (w *window) room(replies int, now time.Duration) int {
 	w.at, w.rate, w.owed = now, w.rate*math.Exp(-passed/meanTime.Seconds()), min(w.owed+least*passed, 1+least*queueTime.Seconds())
 	switch since := now - w.lookedAt; {
 	case w.size == 0:
-		if w.watch(now); w.overdue > overdueShare {
-			w.size = max(leastWindow, w.rate*(queueTime+w.trip).Seconds())
-			w.overdue, w.closedAfter, w.heldAt, w.quickAt, w.longest = 0, w.sent, now, now, 0
+		if w.watch.isFull(now) {
+			w.left, w.samples, w.trip, w.watch = w.watch.left, w.watch.samples, w.watch.trip, watch{}
+			w.size, w.closedAfter, w.heldAt, w.quickAt, w.longest = max(leastWindow, w.rate*(queueTime+w.trip).Seconds()), w.sent, now, now, 0
 		}
 	case now-w.heldAt > calmTime:
-		w.size = 0
+		w.size, w.samples = 0, nil
 	case w.heldAt-w.quickAt > vainTime+vainTrips*min(w.longest, vainTime):
-		w.size, w.restTill, w.rest = 0, now+w.rest, min(max(firstRest, 4*w.rest), longestRest)
+		w.size, w.samples, w.restTill, w.rest = 0, nil, now+w.rest, min(max(firstRest, 4*w.rest), longestRest)
 	case w.free() < replies && since >= spreadTick/2:
 		w.resize(replies, now)
 	}
@@ -113,22 +113,6 @@ func (w *window) free() int {
 		return math.MaxInt
 	}
 	return max(0, int(w.size)-(w.sent-w.left))
-}
-
-// watch judges the samples that should have arrived by now.
-func (w *window) watch(now time.Duration) {
-	for len(w.samples) > 0 && now-w.samples[0].sent > ackDelay+w.trip {
-		s := w.samples[0]
-		arrived, trip := s.to.delivery(s.sent)
-		if !arrived {
-			if w.trip = trip; now-s.sent <= ackDelay+trip {
-				return
-			}
-			w.overdue += 1.0 / overdueSamples
-		}
-		w.overdue -= w.overdue / overdueSamples
-		w.left = pop(&w.samples).number
-	}
 }
 
 // look finds the newest sample that has arrived, and returns for how long the next is overdue.
