@@ -592,3 +592,5 @@ A model that did not write these read each against the old one. It did not run t
 |---|---|
 | `TestFunctionReplacedInsideAFlushCommitsNothingAndLeavesNothing` waits for a key in place of a table, and expects 40001 | **Weaker,** in step with the product: rows that may have run code which no rollback undoes [are not sent again](nothing-runs-twice.md). It had also lost its check that rows which are sent again get separate transactions. `TestFunctionReplacedInsideAFlushSendsItsRowsAgainApart` now has that |
 | `TestShortTimeoutFailsNoRowBehindOthersLock` gives its crowd twelve locked keys in place of one | It had become weaker without a change: the rows of one key now take two backends, and left others free. It now waits until the crowd queues for a backend |
+| `TestDockedClientsReadRidesWithoutACrowd` is now `TestDockedClientsReadMergesOnlyInACrowd` | Its rule is [deleted](six-times-direct.md), so the demand is reversed. The model that checked it found that no test was left of a docked client's merged read seeing its own write. That was then restored, with `convoy-from = 0` |
+| The rig of `internal/plain` starts past the 64 objects that a new node reads again | As strict for versions. Only two of its tests cover the reading again |

@@ -58,3 +58,17 @@ The builds took turns on the 32 cores, with the `pgbench` command above. The hos
 | Its µs on the node | 327, 306, 298 | 290, 315, 253 |
 
 The insert's gain is within the spread. The application was not profiled.
+
+## After the work on stalls
+
+The manual's table is now of 7d95cf93, with seeds 2201 to 2203 and `--form tallied` added. Every audit was clean. The host was busy in three of the six runs, so only the call's loss of a quarter and the counter's of 1 to 9% show in all pairs.
+The counter's flushes roll back more often, 0.6 to 0.8% against 0.1 to 0.2%. We did not find out why. The table of b0c6bd7a had:
+
+| Thousand a second | efbb7cd9 | b0c6bd7a |
+|---|---|---|
+| The main job | 183, 216, 217 | 210, 210, 208 |
+| The application | 41, 49, 49 | 44, 42, 43 |
+| Reads by key | 145, 145, 159 | 164, 140, 148 |
+| An insert in a transaction | 12.6, 14.3, 13.6 | 12.2, 11.9, 13.7 |
+| TPC-B | 4.8, 4.8, 4.9 | 4.0, 3.9, 4.3 |
+| A call | 17.1, 17.3, 17.8 | 13.3, 12.8, 13.1 |

@@ -87,3 +87,18 @@ The bound above shows that to give up every check of a flush would save a twenti
 bin/carpoolbench run --form history --seed N --warm-up 3s --duration 3s --direct 64 --writers 12 --step 2s
 bin/carpoolbench run --form history --seed N --warm-up 5s --ramp 4s --duration 70s --every 2s --no-ceiling --rate $((6 * direct))
 ```
+
+## On unused seeds
+
+7d95cf93 and the release ran in turn. Each was offered six times its own direct rate for 70 s, after a ramp of 4 s, so a pair's latencies do not compare. **All six missed.** Every audit was clean, and hosts took up to three cores. We did not confirm that each met a checkpoint.
+
+| Seed | Build | Direct, thousand rows/s | Bulk | Saturated | Offered | Reached | p99, ms |
+|---|---|---|---|---|---|---|---|
+| 2211 | efbb7cd9 | 25.2 | 225 | 133 | 151 | 142 | 7,893 |
+| | 7d95cf93 | 22.8 | 170 | 127 | 137 | 136 | 1,492 |
+| 2212 | efbb7cd9 | 24.7 | 271 | 154 | 148 | 132 | 12,108 |
+| | 7d95cf93 | 24.3 | 244 | 131 | 146 | 139 | 9,380 |
+| 2213 | efbb7cd9 | 19.5 | 117 | 99 | 117 | 117 | 3,475 |
+| | 7d95cf93 | 23.5 | 150 | 117 | 141 | 120 | 14,148 |
+
+Saturated, the new build is at 5.6, 5.4 and 5.0 times direct, and the release at 5.3, 6.2 and 5.1.

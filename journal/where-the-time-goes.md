@@ -155,3 +155,54 @@ The aim is twice the limit, or 17 ms for the typical request.
 Written first. Three nodes on separate machines have a p99 of 7 to 17 s while the primary is half idle. One machine shows two causes that could give that: a late reply costs two packets, and the room for claims caps a distant node's rate.
 Which of them acts on separate machines, counted in packets for each row? And does a change to each bring the p99 within twice the bare network's, also after a stop, a kill and a failover, and through 16 and 100 nodes?
 Only separate machines have a real queue in front of each node's packets, and hosts that take its cores. The smallest cluster is that of the last runs: 8 cores each for the primary, its standby and three nodes, and six load machines of 4. Thirteen nodes of 3 cores join only for the last part.
+
+Three clusters were borrowed, for 118 core-hours in all. The second had the slowest hosts, and the third the fastest. SCRAM, no TLS, default settings; every audit that ran was clean.
+Seven runs were lost to slips in our scripts: two had no records, two lacked thirteen of their nodes' machines, and three lost their report.
+
+### Before and after
+
+Three nodes and 4,000 clients, for 70 s over a checkpoint. *Before* is 965b0ce8 on the first cluster, and *after* has three runs on the third, so **the columns differ in their hosts too.**
+The limit is the two bare hops, a commit with the standby (2 ms, from the first table) and 1 ms for 70 rows.
+
+| | Before | After |
+|---|---|---|
+| **Time** | | |
+| The typical request, ms; its limit | 17.7; 9 | 13.0, 13.6, 12.3; 10, 10, 7 |
+| The slowest 1%, from, ms; the two hops' own | 328; 51 | 109, 1,864, 1,474; 28, 56, 12 |
+| The same in the median second | About 44 | 31, 26, 22 |
+| **Phases:** half, 90% and the last of 6 load machines | | The first run |
+| Logged in, s | 1.0, 1.9, 1.9 | 1.5, 2.7, 2.7 |
+| The last reply, after the load's end, ms | 32, 42, 42 | 19, 29, 29 |
+| **A row:** parked; its flush, ms | 1.7; 10 to 13 | 1.1 to 1.8; 7 to 11 |
+| Backends that wait for the standby; compute; wait for their node | 4.8; 2.5; 0.7 | 4.7 to 6.8; 1.8 to 2.1; 0.6 to 0.8 |
+| **The primary:** computing; in the kernel and the tunnel; on disk; idle | 37%; 20%; 1%; 40% | 32%; 18%; 1%; 48% |
+| Its CPU for a row, µs | 52 | 43, 46, 45 |
+| **A node:** computing; in the kernel and the tunnel; stolen | 10%; 21%; 2 to 18% | 11%; 23%; 4 to 29% |
+| Packets that it sends for a row | 1.09 | 1.10 |
+| **The slowest 1%** were due in a twentieth of the time | All | 99%, all, all |
+| Why | The standby stalled for 0.5 s | It stalled for 0.4 s; a burst of 290 MB/s of log filled its link for 3 s; the primary's disk stalled for 2.5 s |
+
+**No host took enough to give the slow state by itself.** So a program took all of a node's cores together, for 40% of the time in slices of 10 ms. That gave the earlier figures at once: rows parked for 317 ms, flushes of 168, and 8% of the packets sent again.
+That node sent **2.12 packets for a row, and the others 1.13.** So it is the late reply's second packet, and [a-full-link](a-full-link.md) has what was built for that. The room for claims only passed the delay on.
+
+### The targets
+
+[scaling.md](../docs/scaling.md#on-separate-machines) has the runs. They are of three builds, which differ in when the window closes and in small fixes; the last has two of the hundred nodes' runs.
+0.4.0 ran in turn with an earlier design, whose p99 was 239 and 516 ms against its 79 and 83.
+
+| Target | State | Designs | What stands in the way |
+|---|---|---|---|
+| 3 nodes hold the rate, with a p99 within twice the network's | The rate is held. The p99 is **missed** in all six runs, and by 0.4.0 in both. The median second is within it in five | An eager window; one on sure signs | Commits stall, which the bare hops never do. One stall of 0.4 s and its backlog are 1% of 70 s |
+| 16 nodes, the same | **Missed,** in the one full run | The same | The same: commits stalled for 1.6 s. A load machine also lost 56% of its cores |
+| 100 nodes, under 1 s | **Met** in three runs | [Tickets in turn](a-hundred-in-turn.md); [a cheaper cold start](cold-start.md) | A row costs the primary 70 µs, and it is 22% idle. Without these two, on the slower cluster and with a steeper ramp, the p99 was 9 s. **0.4.0 was not run,** so their share of the gain is not known |
+| Normal within 2 s of a stop | **Missed** in one run of three, by 0.5 s. Before: 2.5 s | The same as the first | A node's tunnel, and its clients' round trips |
+| Of a kill | Met in the one run that could show it | | |
+| Of a failover | **Missed** | The same; *one round trip* ([patch](one-trip-at-any-distance.patch)); *smaller batches*; *larger ones* | The rate of draining; see below |
+| 6 times direct on one machine | [**Missed**](six-times-direct.md) | | The server's CPU |
+
+**Draining.** An outage of 2.3 s needs 150,000 rows/s for 2 s. Saturated, three nodes with 4,000 clients stored 104,000, where a bare echo carried 219,000. The primary was 66% busy at 43 µs a row, so even on all its cores it would reach about 155,000.
+A client's cycle was 38 ms: 28 in a flush of 200 rows, of which 8 were for the standby, 8 on a core, 6 between its two trips and 3 for pages.
+On the second cluster, in one run of 6 s each, the usual flushes stored 80,000, one round trip 80,000 at 55 µs in place of 49, batches for a third of the fixed cost 94,000, and for three times it 57,000.
+Hosts took up to 59% of a machine in those runs, so **they rank nothing,** and none came near.
+
+A probe of ours made a temporary table, which drops every backend's plans. It spoilt the profile of the hundred nodes from which we chose what to cut; see [cold-start](cold-start.md).

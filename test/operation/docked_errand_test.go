@@ -39,22 +39,28 @@ func TestErrandsAreAnsweredInTheDock(t *testing.T) {
 	play(harness.Query("DEALLOCATE s"), prepare, prepare)
 }
 
-func TestDockedClientsLoneReadPassesThrough(t *testing.T) {
+// A docked client reads its own rows, in a convoy or alone.
+func TestDockedClientsReadMergesOnlyInACrowd(t *testing.T) {
 	t.Parallel()
-	c := dock(t, newSite(t))
-	stored := 0
-	for range 3 {
-		c.park(t)
-		c.console.Exec(t, "RESUME")
-		for _, client := range c.clients {
-			wantCode(t, client.Receive(), "")
-		}
-		stored += len(c.clients)
-		for _, client := range c.clients {
-			wantRows(t, client.MustQuery(t, "SELECT count(*) FROM events"), strconv.Itoa(stored))
-		}
-	}
-	if merged := c.Metrics(t).Sum("pgcarpool_reads_total", `outcome="merged"`); merged > 0 {
-		t.Errorf("%v reads that came one at a time have had a convoy", merged)
+	for from, merges := range map[string]bool{"16": false, "0": true} {
+		t.Run("convoy-from="+from, func(t *testing.T) {
+			t.Parallel()
+			c := dock(t, newSite(t, "--convoy-from", from))
+			stored := 0
+			for range 3 {
+				c.park(t)
+				c.console.Exec(t, "RESUME")
+				for _, client := range c.clients {
+					wantCode(t, client.Receive(), "")
+				}
+				stored += len(c.clients)
+				for _, client := range c.clients {
+					wantRows(t, client.MustQuery(t, "SELECT count(*) FROM events"), strconv.Itoa(stored))
+				}
+			}
+			if merged := c.Metrics(t).Sum("pgcarpool_reads_total", `outcome="merged"`); (merged > 0) != merges {
+				t.Errorf("%v reads that came one at a time have had a convoy", merged)
+			}
+		})
 	}
 }

@@ -1,14 +1,10 @@
 """620 clients, 80 ms from the node, insert in a loop. 600 of them work for 12 to 38 ms between rows. A commit takes 40 ms, as with a distant standby.
 The link has no limit and loses nothing. Yet the node holds committed rows' replies for hundreds of ms, for as long as the load lasts:
-about half the rate of the build before, and a p99 three to four times as long.
+about half the rate, and a p99 three to four times as long.
 
 It needs root and ip. The node gets a network namespace, and a process delays the packets between two tun devices.
 
-Promise: P78 (a row waits 24 ms at most for company) in spirit; no page says that a reply is held. It is a regression of dock/window.go.
-Cause (read, not proved): with commits over promptTime all replies are late. A client that works before its next request puts off its
-  acknowledgment, which look() takes for a queue. The window closes to rate * queueTime, whatever the round trip, and resize() does not grow it
-  while samples seem overdue. Each sample that is quick by chance sets quickAt, and rest = 0, so the window never stays open.
-Control: the same with commits of 10 ms, so that the window stays open. Or PGCARPOOL=/tmp/setup/pgcarpool-start.
+Control: the same with commits of 10 ms.
 Found by a model testing at the limits.
 """
 

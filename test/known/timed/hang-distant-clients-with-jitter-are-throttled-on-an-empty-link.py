@@ -1,12 +1,9 @@
 """hang-distant-clients-are-throttled-on-an-empty-link, but each packet takes 20 to 60 ms each way, in place of 40. The link has no limit and
-loses nothing. The node holds replies: a p99 of 400 to 690 ms and up to a quarter fewer rows, where the build before has 185 ms.
+loses nothing. The node holds replies: a p99 of 400 to 690 ms and up to a quarter fewer rows.
 
 It needs root and ip.
 
-Promise: P78 in spirit. It is a regression of dock/window.go, which 7d95cf93 has narrowed.
-Cause (read, not proved): watch() allows a reply ackDelay beyond the client's LEAST round trip. An acknowledgment that is put off for 40 ms leaves
-  10 ms of that for jitter, so over an eighth are overdue. Each sample that is quick by chance then sets rest = 0, so the window closes again and again.
-Control: 36 to 44 ms. Or PGCARPOOL=/tmp/setup/pgcarpool-start.
+Control: 36 to 44 ms.
 Found by a model testing at the limits.
 """
 
