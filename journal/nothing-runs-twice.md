@@ -56,4 +56,6 @@ A flush checks its tables ahead of its rows and behind them. A row that waited f
   It never holds them in a long wait for a row, which [closed deadlocks](bugs/error-patient-flush-deadlocks-on-a-table-that-its-row-has-not-reached.md). A migration during that wait is left to the proof.
 - **The proof.** After a rollback behind rows, a table with code or partitions is verified, which costs that rollback a round trip. If it has changed, the statement is proved anew, as a convoy's read is. Unless a rollback undoes all that it can do, its rows get 40001.
 
-What remains: if the backend is lost before that verification, the rows are sent again unproved. Refusing them would fail every table with a trigger at each failover.
+- **A lost backend** cannot verify. Refusing its rows would fail every table with a trigger at each failover, so [their next flight proves them](bugs/loss-row-on-a-lost-backend-runs-new-code-twice.md).
+
+What remains: a definition that comes and goes before the proof is not seen, nor one that a failover has lost.

@@ -38,6 +38,7 @@ type lease interface {
 	Follow(*flush.Job) []flush.Followed
 	RunAlone(r *flush.Row, lockWait, now time.Duration) flush.Verdict
 	Rehearse(rows []*flush.Row, lockWait, now time.Duration) []flush.Verdict
+	Prove(rows []*flush.Row, now time.Duration)
 	ParentIsLocked(s *flush.Shape, wait time.Duration) bool
 	EndStuckFlushes() (ended int, waiting bool)
 	TakeTicket(of *flush.Tickets, now time.Duration) (claims int, soon bool)

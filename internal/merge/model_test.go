@@ -193,6 +193,8 @@ func (l *modelLease) EndStuckFlushes() (ended int, waiting bool) {
 	return 0, l.blocked > 0
 }
 
+func (l *modelLease) Prove([]*flush.Row, time.Duration) {}
+
 func (l *modelLease) ParentIsLocked(*flush.Shape, time.Duration) bool {
 	return l.fault("parent locked") != ""
 }

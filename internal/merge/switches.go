@@ -35,7 +35,10 @@ func (w *switches) list() []string {
 }
 
 func (w *switches) off(table *catalog.Table) bool {
-	return w.offByName(sqltext.Name{Schema: table.Schema, Name: table.Name}) || slices.ContainsFunc(table.Written, w.offByName)
+	return w.offByName(sqltext.Name{Schema: table.Schema, Name: table.Name}) || slices.ContainsFunc(w.list(), func(name string) bool {
+		_, found := slices.BinarySearch(table.Kin, name)
+		return found
+	})
 }
 
 // offByName is off as far as a name tells, which may lack its schema.

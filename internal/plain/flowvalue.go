@@ -73,6 +73,8 @@ func (f *flow) sides(c cursor) (out origins, right int) {
 		case c.take("-"):
 			out[min(side, next):].via(reduced)
 		case f.takeFewMillis(&c):
+		case f.takeNegativeProduct(&c):
+			term, out = next, append(out, from(aSpan, "").via(backwards)...)
 		case f.takeRoundedNow(&c):
 			term, out = next, append(out, from(theClock, "").via(cut)...)
 		case c.atName():
@@ -124,6 +126,33 @@ func (f *flow) takeFewMillis(c *cursor) bool {
 		found = takeUnit() && rest.take("*") && takeFactor()
 	}
 	if found = found && !rest.is("*"); found {
+		*c = rest
+	}
+	return found
+}
+
+// takeNegativeProduct passes one of a negative value and a positive one, such as 5 * interval '-1 min'.
+func (f *flow) takeNegativeProduct(c *cursor) bool {
+	rest := *c
+	takeSign := func() int {
+		rest.take("interval")
+		if !isLiteral(rest.tok) && rest.tok.Kind != sqltext.Param {
+			return 0
+		}
+		m, isNumber := f.meaningAt(&rest), rest.tok.Kind == sqltext.Number
+		for rest.advance(); rest.take("::"); {
+			rest.takeName()
+		}
+		if m == negativeSpan {
+			return -1
+		} else if isNumber && m != noSpan || m == longUnit || m == sixtyUp || m == thousandUp {
+			return 1
+		}
+		return 0
+	}
+	first := takeSign()
+	found := first != 0 && rest.take("*") && takeSign() == -first && !rest.is("*", "/")
+	if found {
 		*c = rest
 	}
 	return found

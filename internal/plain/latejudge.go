@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
@@ -34,6 +36,7 @@ type row struct {
 
 func (j *lateJudge) judge() (found *Risk) {
 	j.pairWrites()
+	j.findRounded()
 	note := func(r *row, risk Risk, rest []string) {
 		if risk.table = r.table; found != nil || len(j.writes) > 1 || !r.agreeIn(rest, &risk) {
 			risk.Slack = 0
@@ -77,13 +80,40 @@ func (j *lateJudge) judge() (found *Risk) {
 
 // accumulates reports whether nothing is lost if a write meets another row: it adds to that, and replaces only stamps.
 func (j *lateJudge) accumulates(r *row) bool {
-	isOther := func(o origins) bool { return len(o) != 1 || o[0].kind != theClock }
-	return r.adds && !r.tested && !slices.ContainsFunc(r.replaced, func(o origins) bool {
-		if o.isOnly(newColumn) {
-			return slices.ContainsFunc(j.valuesOf(r, o[0].name), isOther)
-		}
-		return isOther(o)
+	isOther := func(o origins) bool { return !j.isClock(o) }
+	return r.adds && !r.tested && !slices.ContainsFunc(r.replaced, func(name string) bool {
+		c, _ := r.column(name)
+		return slices.ContainsFunc(j.withDefault(r, c, slices.Clone(r.updated[name])), func(o origins) bool {
+			if o.isOnly(newColumn) {
+				return slices.ContainsFunc(j.valuesOf(r, o[0].name), isOther)
+			}
+			return isOther(o)
+		})
 	})
+}
+
+// isClock reports whether a value is made of the clock alone, or is a variable that gets nothing else.
+func (j *lateJudge) isClock(o origins) bool {
+	if o.isOnly(aName) && !j.into[o[0].name] && !j.listed[o[0].name] && !j.isColumn(o[0].name) {
+		o = j.defined[o[0].spring]
+	}
+	return len(o) == 1 && o[0].kind == theClock
+}
+
+// findRounded adds the variables with %TYPE, unless their columns are known to keep a time.
+func (j *lateJudge) findRounded() {
+	for _, like := range j.typedLike {
+		known := false
+		for _, o := range j.tables {
+			if slices.ContainsFunc(o.relations, func(r relation) bool { return r.Name == like.table }) {
+				c, _ := o.layout.column(like.column)
+				if known = c.sort == "" && (c.given == pgtype.TimestampOID || c.given == pgtype.TimestamptzOID); !known {
+					break
+				}
+			}
+		}
+		j.rounded[like.variable] = j.rounded[like.variable] || !known
+	}
 }
 
 // skipsUnder reports whether the write itself may pass over a duplicate under a key.

@@ -130,3 +130,43 @@ func TestPatientRowDoesNotWaitForAnotherPartition(t *testing.T) {
 		expect(t, client, "")
 	})
 }
+
+// The row has run a replaced function, and its backend ends before it can find that out.
+func TestRowOfALostBackendRunsAgainOnlyIfThatIsUndone(t *testing.T) {
+	const (
+		function = "CREATE OR REPLACE FUNCTION late() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s RETURN NEW; END$$;"
+		upsert   = "INSERT INTO t VALUES ($1, now()) ON CONFLICT (k) DO UPDATE SET at = excluded.at WHERE t.at < excluded.at"
+	)
+	schema := countedRuns + fmt.Sprintf(function, "") + `CREATE TABLE t (k int PRIMARY KEY, at timestamptz); INSERT INTO t VALUES (0, '2000-01-01');
+		CREATE TRIGGER late AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION late()`
+	const lasting = "PERFORM nextval('runs'), pg_logical_emit_message(false, 'p', 'm');"
+	type play struct {
+		body, code string
+		options    []string
+	}
+	eachNamed(t, map[string]play{
+		"undone in a batch":  {"", "", harness.OutwaitLocks},
+		"lasting in a batch": {lasting, "40001", harness.OutwaitLocks},
+		"undone by itself":   {"", "", nil},
+		"lasting by itself":  {lasting, "40001", nil},
+	}, func(t *testing.T, c play) {
+		eachStage(t, []string{schema}, func(t *testing.T, s *stage) {
+			waiting := func(event, since string) func() bool {
+				return func() bool {
+					return s.count("SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE datname = current_database() AND wait_event = '"+event+"' AND waitstart < now() - interval '"+since+"'") == 1
+				}
+			}
+			s.admin("SELECT pg_advisory_lock(1)")
+			client, holder := s.sendIntoLock(numbered(upsert), "SELECT FROM t WHERE k = 0 FOR UPDATE")
+			harness.Eventually(t, "a wait that is no brief try", waiting("transactionid", "1 s"))
+			holder.MustQuery(t, fmt.Sprintf(function, c.body+"PERFORM pg_advisory_xact_lock(1);")+"COMMIT")
+			harness.Eventually(t, "the new function to run", waiting("advisory", "0 s"))
+			s.admin("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'")
+			s.admin("SELECT pg_advisory_unlock(1)")
+			expect(t, client, c.code)
+			if stored := s.count("SELECT count(*) FROM t WHERE k = 0 AND at > '2001-01-01'"); s.runs() > 1 || (stored == 1) != (c.code == "") {
+				t.Errorf("the row is stored %d times, and its lasting code ran %d times", stored, s.runs())
+			}
+		}, c.options...)
+	})
+}

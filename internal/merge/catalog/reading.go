@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"runtime"
+	"slices"
 	"sync"
 	"weak"
 
@@ -31,6 +32,7 @@ func readingOf(text []byte) (*reading, error) {
 	if err := decode(text, r); err != nil {
 		return nil, err
 	}
+	slices.Sort(r.Kin) // the database may have another encoding
 	for i := range r.Columns {
 		r.Columns[i].TypeSQL = sqltext.QualifyType(r.Columns[i].TypeSQL)
 	}

@@ -227,6 +227,9 @@ SELECT pg_catalog.json_build_object(
   'partitionsSQL', ARRAY(
     SELECT pg_catalog.format('%s.%I', relnamespace::regnamespace, relname) FROM pg_catalog.pg_class
     WHERE oid = ANY ((SELECT oids FROM members)::oid[]) AND oid <> t.oid AND pg_catalog.has_schema_privilege(relnamespace, 'USAGE') ORDER BY oid::int8 DESC LIMIT 32),
+  'kin', ARRAY(
+    SELECT pg_catalog.unnest(ARRAY[relname::text, (SELECT nspname FROM pg_catalog.pg_namespace WHERE oid = relnamespace) || '.' || relname]) COLLATE pg_catalog."C" FROM pg_catalog.pg_class
+    WHERE oid = ANY ((SELECT oids FROM members) || ARRAY(SELECT oid FROM lineage)) AND oid <> t.oid ORDER BY 1),
   'related', (SELECT oids::int8[] FROM related),
   'obstacles', ARRAY(SELECT text FROM obstacles WHERE text IS NOT NULL ORDER BY 1),
   'triggers', ARRAY(

@@ -63,6 +63,11 @@ func (p *program) pause(patience time.Duration) *failure {
 
 // exchange writes p.out, and reads until every step is answered. sent is how much of it was written.
 func (p *program) exchange(patience time.Duration) (sent int, err error) {
+	defer func() {
+		if err != nil {
+			p.noteUnanswered()
+		}
+	}()
 	conn, out := p.backend.conn, p.out
 	if p.out = out[:0]; cap(out) > keepBuffer {
 		p.out = nil

@@ -2,7 +2,6 @@ package flush
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -24,11 +23,11 @@ func (b *Backend) Verify(t *Table, now time.Duration) error {
 	return nil
 }
 
-// changedAmong returns those of some tables whose facts are shown not to hold.
+// changedAmong returns those of some tables whose facts are not shown to hold.
 func (b *Backend) changedAmong(tables []*Table, now time.Duration) (changed []*Table) {
 	doubted, _ := b.Doubted(tables, now) // it fails only if b is lost
 	for _, t := range doubted {
-		if !b.lost && errors.Is(b.Verify(t, now), ErrStale) {
+		if !b.lost && b.Verify(t, now) != nil {
 			changed = append(changed, t)
 		}
 	}

@@ -1,10 +1,8 @@
-"""docs/merging.md says that an upsert which only adds to a counter, perhaps with its time, and a lease of a second or more are never refused for being late.
-Held by a PAUSE, these common spellings get 40001: a conditional counter, a counter beside one that goes down, a stamp from DEFAULT or a variable,
-a lease whose variables have %TYPE, and one with a multiple of a negative span. Nothing is stored. The released program runs them all: the change has caused this.
+"""An upsert which only adds to a counter, perhaps with its time, and a lease of a second or more cannot be lost by a late time.
+Held by a PAUSE, these spellings get 40001: a conditional counter, a counter beside one that goes down, a stamp from DEFAULT or a variable,
+a lease whose variables have %TYPE, and one with a multiple of a negative span.
 
 Control: nothing is held.
-Cause: flow.update counts any value with CASE, or without "+", as replaced; accumulates takes only the clock itself for a stamp; flow.rounded takes %TYPE as rounding;
- and a value that is both spanned and backwards has no shift.
 Found by a model testing the judge of late writes.
 """
 

@@ -1,9 +1,6 @@
-"""`no-merge` (and DISABLE MERGING) for a partitioned table does not stop rows that are sent to one of its partitions, nor the other way round.
-
-Those rows of the named table still share transactions, so the remedy that the manual offers for deadlocks, cancels and timeouts does nothing, in silence.
+"""`no-merge` for a partitioned table does not stop rows that are sent to one of its partitions, nor the other way round.
 
 Control: the clients use the very name that is in no-merge.
-Cause: `switches.off` in internal/merge/switches.go compares only the statement's own table and Table.Written, not its Members or the tables that it is a partition of.
 Found by a model testing the operator's tools.
 """
 
