@@ -72,6 +72,6 @@ Saturated rates without a lock, in thousand rows a second, from three nodes and 
 ## What is left
 
 - Each node needs a commit of its own on a hot row. Where nodes times commit nears 550 ms, flushes miss their turns, and recovery takes 2 to 4 s.
-- A row with no like, and no backend, still learns of its lock's end only at its next try.
+- A row with no like, and no backend, still learns of its lock's end only at its next try, which [now comes soon](bugs/lone-blocked-row-paused-long-after-its-lock.md).
 - A hot row whose trigger stamps it does not merge, and one whose updates mostly fail a check costs a rollback for each. Both are as slow as before.
 - A paused node that holds a turn now delays the others by about 1.3 s before they go without, where it was 0.2 s.

@@ -183,6 +183,31 @@ func TestBriefLockDoesNotWaitForALongOne(t *testing.T) {
 	}
 }
 
+// The same, but the row has been blocked for long, and no other has met its lock.
+func TestLoneRowIsStoredSoonAfterItsLockHasGone(t *testing.T) {
+	const long = 10
+	for lock := 20 * time.Second; lock < 30*time.Second; lock += time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			d, began := newDatabase(1, 4), time.Now()
+			d.lockedTill = func(n int) time.Time {
+				return began.Add(map[bool]time.Duration{true: time.Minute, false: lock}[n <= long])
+			}
+			e := newNode(t, d, 8)
+			for n := 1; n <= long; n++ {
+				go newModelClient(e).insertNumber(n, 0)
+			}
+			time.Sleep(time.Second)
+			if r := newModelClient(e).insertNumber(long+1, 0); r.Outcome != Committed || time.Since(began) > lock+time.Second {
+				t.Errorf("the row has the outcome %d, %v after its lock has gone", r.Outcome, time.Since(began)-lock)
+			}
+			time.Sleep(time.Hour)
+			if e.pauses.allBlocked != 0 || len(e.pauses.blocked) != 0 {
+				t.Errorf("%d rows still count as blocked", e.pauses.allBlocked)
+			}
+		})
+	}
+}
+
 // A row's number is its parent or its key here.
 func TestCrowdBehindOneLock(t *testing.T) {
 	const rows, free = 2000, 2

@@ -6,13 +6,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // A blocked row without a backend has no place in the server's queue, so only the node can end it at its lock_timeout. Its tries
 // alone do not show one long wait for a row's lock: that may have changed hands, and in the queue the row would have had its turn.
-// So another row with its keys must have waited as long on a backend.
+// So another row with its keys must have waited as long on a backend, or two of its tries that far apart must have met one flush.Holder.
 
 // obstacle is what a row's last try has waited for in vain, if it would have alone too.
 type obstacle uint8
@@ -35,13 +36,21 @@ func (c *Client) lockPatience(patience, now time.Duration) time.Duration {
 	switch late := now - (r.lockedAt + timeout); {
 	case late < 0:
 		return min(patience, -late)
-	case r.obstacle == tableLock:
+	case r.obstacle == tableLock, r.obstacle == ownLock && r.heldAtLeast >= timeout:
 		return 0
 	case !r.blamed().shape.table.isHot(now) && c.engine.waits.lasted(c.lane(), r.awaited(), timeout, r.lockedAt, now): // some flush nearly always has a hot key
 		return 0
 	default:
 		return min(patience, max(2*late, firstRetry))
 	}
+}
+
+// noteHolder takes what a try between two times has waited for.
+func (r *row) noteHolder(holder flush.Holder, began, ended time.Duration) {
+	if holder == 0 || holder != r.holder {
+		r.holder, r.heldSince = holder, ended
+	}
+	r.heldAtLeast = began - r.heldSince
 }
 
 // awaited returns what tells one row's lock from another's in a table, or zero.

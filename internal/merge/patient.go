@@ -30,10 +30,7 @@ func (c *Client) flushPatiently(p *pause, patience time.Duration) (over bool) {
 	e, r := c.engine, &c.row
 	ctx, interrupt := context.WithCancel(e.ctx)
 	defer interrupt()
-	var limit string
-	if c.request.Proof != nil {
-		limit = c.request.Proof.TransactionTimeout()
-	}
+	limit := c.transactionTimeout()
 	done := make(chan struct{})
 	e.spawn(func() {
 		defer close(done)
@@ -74,9 +71,11 @@ func (c *Client) runPatiently(ctx context.Context, l pooledLease, p *pause, limi
 	panicked := e.flushPanics.Run(func() {
 		job := flush.Job{Rows: []*flush.Row{&r.Row}, Units: r.unit != nil, Now: w.began, Offset: &e.offset}
 		result := l.FlushPatiently(&job, flush.Waiter{
-			LockTimeout: w.timeout, StatementTimeout: c.request.StatementTimeout, TransactionTimeout: limit, StopCancels: stopCancels,
+			LockTimeout: w.timeout, StatementTimeout: c.request.StatementTimeout, TransactionTimeout: limit, StopCancels: stopCancels, TakeRoom: c.takeRoom,
 		})
-		r.outcome = c.judgePatient(&result, e.now()-w.began)
+		if r.outcome = c.judgePatient(&result, e.now()-w.began); r.outcome != Committed {
+			c.returnRoom()
+		}
 	})
 	e.waits.end(w, e.now())
 	if !stopCancels() && panicked == nil {

@@ -46,10 +46,34 @@ type line struct {
 type pauses struct {
 	mu    sync.Mutex
 	lanes map[pool.Table]map[lockID]*line
-	gone  [1 << 10]struct { // when a row last got past a lock. Forgetting that costs a pause.
+	// The rows that have been blocked, and have no outcome yet.
+	blocked    map[pool.Table]int
+	allBlocked int
+
+	gone [1 << 10]struct { // when a row last got past a lock. Forgetting that costs a pause.
 		lock lockID
 		at   time.Duration
 	}
+}
+
+// count changes the number of a lane's blocked rows.
+func (all *pauses) count(lane pool.Table, more int) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.blocked == nil {
+		all.blocked = map[pool.Table]int{}
+	}
+	all.allBlocked += more
+	if all.blocked[lane] += more; all.blocked[lane] == 0 {
+		delete(all.blocked, lane)
+	}
+}
+
+// longest bounds a pause in a lane.
+func (all *pauses) longest(lane pool.Table) time.Duration {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return min(max(loneRetry, time.Duration(all.blocked[lane])*retryInLane, time.Duration(all.allBlocked)*retryInAll), lastRetry)
 }
 
 // begin starts a pause, which end must follow. A row that may follow asks for no backend while enough of its line do.

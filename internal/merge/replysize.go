@@ -66,8 +66,28 @@ func (r *row) noteBacklog() {
 	}
 }
 
+// maxPatientReplies is how much all patient flushes together may hold until Answered, beyond what any flush may.
+const maxPatientReplies = 32 << 20
+
+func (c *Client) takeRoom(bytes int) bool {
+	if c.engine.patientHeld.Add(int64(bytes)) > maxPatientReplies {
+		c.engine.patientHeld.Add(-int64(bytes))
+		return false
+	}
+	c.room += int64(bytes)
+	return true
+}
+
+func (c *Client) returnRoom() {
+	if c.room > 0 {
+		c.engine.patientHeld.Add(-c.room)
+		c.room = 0
+	}
+}
+
 // Answered says that the session has passed on the last Result.
 func (c *Client) Answered() {
+	c.returnRoom()
 	if c.row.held > 0 {
 		c.engine.held.Add(-c.row.held)
 		c.row.heldFor.held.Add(-c.row.held)

@@ -1,7 +1,9 @@
 package merging
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
@@ -78,5 +80,43 @@ func TestRowsBeyondOneForEachPartitionCountNoLocks(t *testing.T) {
 			expectCodes(t, c.abreast(row), nil)
 			return s.count("SELECT max(n) FROM (SELECT count(*) AS n FROM t GROUP BY xmin::text) AS commits") > 100
 		})
+	})
+}
+
+// Each row has a table or a day of its own, unless all have one day.
+func TestFlushCountsTheLocksOfTablesAndPeriods(t *testing.T) {
+	const (
+		rows, locksEach = 130, 16
+		schema          = `CREATE TABLE days (at timestamptz, k int) PARTITION BY RANGE (at);
+			DO $$ BEGIN
+				FOR i IN 1..15 LOOP CREATE INDEX ON days (k); END LOOP;
+				FOR i IN 0..129 LOOP
+					EXECUTE format('CREATE TABLE day%s PARTITION OF days (at DEFAULT %L) FOR VALUES FROM (%2$L) TO (%L)', i, date '2000-01-01' + i, date '2000-01-02' + i);
+				END LOOP;
+			END $$`
+	)
+	day := func(n int) string { return time.Date(2000, 1, 1+n%rows, 12, 0, 0, 0, time.UTC).Format(time.DateTime) }
+	eachUsualServer(t, func(t *testing.T, s *stage) {
+		s.admin(schema)
+		c := s.crowd(s.proxied(), rows)
+		largest := func(sql func(n int) string) int {
+			s.admin("DELETE FROM days")
+			expectCodes(t, c.abreast(func(n int) harness.Step { return harness.Query(sql(n)) }), nil)
+			return s.count("SELECT max(n) FROM (SELECT count(*) AS n FROM days GROUP BY xmin::text) AS commits")
+		}
+		allowed := 50 * s.count("SHOW max_locks_per_transaction") / 2 / locksEach
+		harness.Eventually(t, "a large commit for one day", func() bool {
+			return largest(func(n int) string { return fmt.Sprintf("INSERT INTO days VALUES ('%s', %d)", day(0), n) }) > allowed
+		})
+		for name, sql := range map[string]func(int) string{
+			"days":   func(n int) string { return fmt.Sprintf("INSERT INTO days VALUES ('%s', %d)", day(n), n) },
+			"tables": func(n int) string { return fmt.Sprintf("INSERT INTO day%d (k) VALUES (1)", n%rows) },
+		} {
+			for range 4 {
+				if most := largest(sql); most > allowed {
+					t.Errorf("%s: a commit had %d rows of %d locks each; want at most %d", name, most, locksEach, allowed)
+				}
+			}
+		}
 	})
 }

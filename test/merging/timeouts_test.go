@@ -215,6 +215,8 @@ func TestCrowdKeepsItsTimeouts(t *testing.T) {
 		"their table":         {sql: insert, hold: "LOCK t"},
 		"a new form's table":  {sql: insert, hold: "LOCK t", unstudied: true},
 		"their parent":        {sql: "INSERT INTO t (id, k) VALUES ($1::int, 0)", hold: "SELECT FROM parent FOR UPDATE"},
+		"a parent each":       {sql: insert, hold: "SELECT FROM parent FOR UPDATE"},
+		"a row each":          {sql: update, hold: "UPDATE whole SET n = 2"},
 		"the parents' table":  {sql: insert, hold: "LOCK parent"},
 		"their partition":     {sql: update, hold: "LOCK part"},
 		"a partitioned table": {sql: update, hold: "LOCK whole"},

@@ -75,33 +75,34 @@ type Table struct {
 	Version     string      // what ReadVersion gives for as long as these facts hold
 	Recoveries  uint64      `json:"-"` // of the server, when they were read; after another, the Version may stand for other facts
 
-	Major          int // the server's version
-	OID            uint32
-	Schema         string
-	Name           string
-	Partitioned    bool
-	Scatters       bool // it is partitioned by more than ranges of time, so rows that come together may each have another partition
-	Partition      bool
-	HasChildren    bool     // by inheritance, or has had some lately
-	OneSnapshot    bool     // transactions are REPEATABLE READ by default
-	RowSecurity    bool     // policies apply to the role
-	HasRowSecurity bool     // they may apply to some role
-	Deferred       bool     // a constraint is checked at the commit
-	UnlistedKeys   bool     // a foreign key has a PERIOD or is a partition's own, and so is not among ForeignKeys
-	Unlogged       bool     // it or one of its partitions is
-	MeetsUnlogged  bool     // so is a table or sequence that a write here may use
-	Decodable      bool     // logical decoding may read its rows
-	Readable       bool     // the role sees all of its rows
-	RunsQueries    bool     // the role may call query_to_xml, which hardened databases withhold
-	ColumnGrants   bool     // some role has rights on single columns
-	Members        []uint32 // the table and its partitions
-	Nameable       bool     // the role may name it
-	PartitionsSQL  []string // the newest few of those that the role may name
-	Related        []uint32 // its sequences, the tables that it is a partition of, and the parents of its foreign keys with their partitions
-	PolicyRoles    []Role   // that its policies name, if they apply
-	Kin            []string // the other tables that its rows may be in, and from Prove those that its functions write; sorted, as name and as schema.name
-	Extensions     []string // that have its access method, or the operator classes of its indexes and partition keys
-	Casts          string   // see SameCasts
+	Major           int // the server's version
+	OID             uint32
+	Schema          string
+	Name            string
+	Partitioned     bool
+	Scatters        bool // it is partitioned by more than ranges of time, so rows that come together may each have another partition
+	PartitionColumn int  // the number of the first in its partition key, or zero
+	Partition       bool
+	HasChildren     bool     // by inheritance, or has had some lately
+	OneSnapshot     bool     // transactions are REPEATABLE READ by default
+	RowSecurity     bool     // policies apply to the role
+	HasRowSecurity  bool     // they may apply to some role
+	Deferred        bool     // a constraint is checked at the commit
+	UnlistedKeys    bool     // a foreign key has a PERIOD or is a partition's own, and so is not among ForeignKeys
+	Unlogged        bool     // it or one of its partitions is
+	MeetsUnlogged   bool     // so is a table or sequence that a write here may use
+	Decodable       bool     // logical decoding may read its rows
+	Readable        bool     // the role sees all of its rows
+	RunsQueries     bool     // the role may call query_to_xml, which hardened databases withhold
+	ColumnGrants    bool     // some role has rights on single columns
+	Members         []uint32 // the table and its partitions
+	Nameable        bool     // the role may name it
+	PartitionsSQL   []string // the newest few of those that the role may name
+	Related         []uint32 // its sequences, the tables that it is a partition of, and the parents of its foreign keys with their partitions
+	PolicyRoles     []Role   // that its policies name, if they apply
+	Kin             []string // the other tables that its rows may be in, and from Prove those that its functions write; sorted, as name and as schema.name
+	Extensions      []string // that have its access method, or the operator classes of its indexes and partition keys
+	Casts           string   // see SameCasts
 
 	// From Prove, if the statement runs code:
 	Kept  []Kept `json:"-"`

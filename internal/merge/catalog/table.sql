@@ -222,6 +222,7 @@ SELECT pg_catalog.json_build_object(
   'scatters', EXISTS (
     SELECT FROM partition_keys WHERE partstrat <> 'r'
       OR (SELECT opcintype FROM pg_catalog.pg_opclass WHERE oid = partclass[0]) <> ALL ('{date,timestamp,timestamptz}'::regtype[]::oid[])),
+  'partitionColumn', (SELECT partattrs[0] FROM pg_catalog.pg_partitioned_table WHERE partrelid = t.oid),
   'members', (SELECT oids::int8[] FROM members),
   'nameable', pg_catalog.has_schema_privilege(t.relnamespace, 'USAGE'),
   'partitionsSQL', ARRAY(

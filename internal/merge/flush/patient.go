@@ -19,6 +19,8 @@ type Waiter struct {
 	TransactionTimeout string
 	// StopCancels keeps the client's cancel from the backend from now on, and reports whether it has come.
 	StopCancels func() (cancelled bool)
+	// TakeRoom asks for so much more than maxReplies.
+	TakeRoom func(bytes int) bool
 
 	reachWait time.Duration // zero if this try goes without those locks; see reach.go
 }
@@ -28,7 +30,7 @@ func (b *Backend) FlushPatiently(job *Job, w Waiter) Result {
 	usual := b.patience
 	defer func() { b.patience, b.patient = usual, nil }()
 	b.patience, b.patient = Patience{Lock: w.LockTimeout, Statement: w.StatementTimeout}, &w
-	job.LockWait, job.Careful = w.LockTimeout, true
+	job.LockWait, job.Careful, job.ReachLocks = w.LockTimeout, true, MaxReachLocks
 	result := b.flushInTries(job, &w)
 	if job.Units && result.End != batch.Committed { // a table may have joined without its check
 		b.ran.since = 0

@@ -12,8 +12,8 @@ import (
 // While one lasts, rows go without, and hardly wait. See journal/nothing-runs-twice.md.
 
 const (
-	// maxReachLocks bounds those of one flush.
-	maxReachLocks = 256
+	// MaxReachLocks bounds those of one flush.
+	MaxReachLocks = 256
 	// reachPause is how long a table's flushes go without them after a failure.
 	reachPause = time.Second
 	// unlockedWait is how long they then wait for any lock.
@@ -46,6 +46,9 @@ func newReach(t *Table) reach {
 	return reach{Statement{SQL: "EXPLAIN WITH " + strings.Join(parts, ", ") + " SELECT", light: len(parts) < 16, table: t}, len(parts)}
 }
 
+// ReachLocks counts them.
+func (t *Table) ReachLocks() int { return t.reach.locks }
+
 func (t *Table) skipsLocks(now time.Duration) bool { return int64(now) < t.skipsLocksTill.Load() }
 
 // hurryUnlocked shortens the waits of a flush that goes without some.
@@ -57,7 +60,7 @@ func (p *program) hurryUnlocked() {
 
 // lockReach queues the locks of some tables' reach. It waits no longer than usual for them, even if its rows would.
 func (p *program) lockReach(tables ...*Table) {
-	patient, room, wait := p.backend.patient, maxReachLocks, p.backend.patience.Lock
+	patient, room, wait := p.backend.patient, p.job.ReachLocks, p.backend.patience.Lock
 	if patient != nil {
 		wait = patient.reachWait
 	}
@@ -66,13 +69,13 @@ func (p *program) lockReach(tables ...*Table) {
 		if t.reach.locks == 0 || t.reach.locks > room || patient == nil && t.skipsLocks(p.job.Now) || patient != nil && wait == 0 {
 			continue
 		}
-		if differs && room == maxReachLocks {
+		if differs && room == p.job.ReachLocks {
 			p.set("lock_timeout", milliseconds(wait))
 		}
 		room -= t.reach.locks
 		p.query(&t.reach.Statement, step{role: forReach, table: t, bindOnly: true})
 	}
-	if differs && room < maxReachLocks {
+	if differs && room < p.job.ReachLocks {
 		p.set("lock_timeout", millisecondsOrNone(p.job.LockWait))
 	}
 }

@@ -106,6 +106,9 @@ func (p *program) dropsReply() (bool, error) {
 	if err != nil || typ != wire.MsgDataRow && typ != wire.MsgNoticeResponse {
 		return false, err
 	}
+	if w := p.backend.patient; w != nil && *p.room >= 0 && length > *p.room && w.TakeRoom(length) {
+		return false, nil
+	}
 	if *p.room -= length; *p.room >= 0 {
 		return false, nil
 	}

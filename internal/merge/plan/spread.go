@@ -7,19 +7,34 @@ type Spread struct {
 	OID        uint32
 	Partitions int
 	Locks      int // that one of those takes, with its indexes
+	// Periods says that they are ranges of the time in Slot.
+	Periods bool
+	Slot    int
 }
 
-// noteSpreads covers the statement's own table, and all that it or its functions look up or write.
-func (b *builder) noteSpreads() {
+// noteLocks covers the statement's own table, and all that it or its functions look up or write.
+func (b *builder) noteLocks() {
+	p := &b.plan
 	note := func(t *catalog.Table) {
+		if p.Locks += 1 + t.MostIndexes + 2*len(t.ForeignKeys); t.Partitioned {
+			p.Locks++
+		}
+		for _, c := range t.Columns {
+			p.Locks += len(c.Sequences)
+		}
 		if t.Scatters {
-			b.plan.Spreads = append(b.plan.Spreads, Spread{t.OID, len(t.Members), 1 + t.MostIndexes})
+			p.Spreads = append(p.Spreads, Spread{OID: t.OID, Partitions: len(t.Members), Locks: 1 + t.MostIndexes})
 		}
 	}
 	note(b.Table)
 	for oid, t := range b.Names.Reached {
 		if oid != b.Table.OID {
 			note(t)
+		}
+	}
+	for _, c := range b.row {
+		if t := b.Table; !t.Scatters && c.Number == t.PartitionColumn && len(c.slots) > 0 {
+			p.Spreads = append(p.Spreads, Spread{OID: t.OID, Partitions: len(t.Members), Locks: 1 + t.MostIndexes, Periods: true, Slot: c.slots[0]})
 		}
 	}
 }

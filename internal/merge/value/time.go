@@ -5,7 +5,10 @@ import (
 	"math"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
 const (
@@ -103,4 +106,14 @@ func (r *timeReader) offset() (seconds int64) {
 		minutes = -minutes
 	}
 	return int64(minutes) * 60
+}
+
+// RoughTime is the same for times in about one hour, and for equal values of any other type. It seldom is for others.
+func (c Cell) RoughTime() uint64 {
+	if c.Format == wire.Binary && len(c.Bytes) == 8 {
+		return binary.BigEndian.Uint64(c.Bytes) >> 32
+	} else if hour := len("2006-01-02 15"); len(c.Bytes) > hour && c.Bytes[hour] == ':' {
+		return xxhash.Sum64(c.Bytes[:hour])
+	}
+	return xxhash.Sum64(c.Bytes)
 }

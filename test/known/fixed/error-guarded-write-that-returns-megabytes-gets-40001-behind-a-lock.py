@@ -2,8 +2,6 @@
 When the lock is free it gets 40001 and is not stored. Directly it succeeds.
 
 Control: the doc has 1 KB.
-Cause: internal/merge/flush/replies.go. A patient flush holds its result until it has committed, and so 4 MB at most. Only a session can
-stream more, and there the row's time would be late.
 Found by a model fixing the same for smaller results.
 """
 

@@ -1,6 +1,7 @@
-"""150 parent rows are locked for 6 s. Of the inserts of a child for each, with a `lock_timeout` of 1 s, many wait out the lock and are stored. Directly each gets 55P03 after a second.
+"""150 parent rows are locked. Of the inserts of a child for each, with a `lock_timeout` of 1 s, many wait out the lock and are stored. Directly each gets 55P03 after a second.
 
 Control: 5 clients.
+Found by a model testing locks.
 """
 
 import concurrent.futures
