@@ -5,6 +5,8 @@ Control: the backend is not ended.
 Found by a model reading the check of flushes.
 """
 
+import functools
+
 from rig import CONTROL, HOST, Query, expect, main, until
 
 UPSERT = "INSERT INTO {t} AS o VALUES ({k}, {at}) ON CONFLICT (k) DO UPDATE SET at = excluded.at"
@@ -30,12 +32,14 @@ def case(site):
         admin.must(f"""CREATE TABLE {table} (k int PRIMARY KEY, at timestamptz); INSERT INTO {table} VALUES (1, '2000-01-01'); {FUNCTION.format(t=table, body="")};
             CREATE TRIGGER after AFTER UPDATE ON {table} FOR EACH ROW EXECUTE FUNCTION after_{table}()""")
         client = node.wire()
-        node.await_merge(lambda client=client, sql=form.format(t=table, k=2): client.must(sql))
+        node.await_merge(functools.partial(client.must, form.format(t=table, k=2)))
         admin.must("SELECT pg_advisory_lock(1)")
         holder.must(f"BEGIN; SELECT FROM {table} WHERE k = 1 FOR UPDATE")
         client.send(Query(form.format(t=table, k=1)))
         waiter("transactionid")
-        call = f"PERFORM dblink_exec('host={HOST} port={server.port} user=postgres', 'INSERT INTO audit VALUES (''{table}'')'); PERFORM pg_advisory_xact_lock(1);"
+        call = (
+            f"PERFORM dblink_exec('host={HOST} port={server.port} user=postgres', 'INSERT INTO audit VALUES (''{table}'')'); PERFORM pg_advisory_xact_lock(1);"
+        )
         holder.must(FUNCTION.format(t=table, body=call) + "; COMMIT")
         pid = waiter("advisory")
         if not CONTROL:

@@ -7,7 +7,7 @@ Found by a model reading the code of solo rows.
 from rig import CONTROL, Query, Skip, expect, main
 
 TRIGGERS = {"merged": "", "solo": "NEW.at := now();"}
-WORK = "NEW.digits := length(factorial(NEW.n)::text);" * 12
+WORK = "NEW.digits := length(factorial(NEW.n)::text);" * 4
 
 
 def case(site):
@@ -20,8 +20,8 @@ def case(site):
         server.sql(f"""CREATE TABLE {table} (n int, digits int, at timestamptz);
             CREATE FUNCTION {table}() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {stamp} {WORK} RETURN NEW; END';
             CREATE TRIGGER slow BEFORE INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION {table}()""")
-        client = node.wire()
-        client.must(f"SET {'statement' if CONTROL else 'transaction'}_timeout = '2s'")
+        client = node.wire(timeout=120)
+        client.must(f"SET {'statement' if CONTROL else 'transaction'}_timeout = '1s'")
         insert = f"INSERT INTO {table} VALUES ({{}})"
 
         def wave(insert=insert):
