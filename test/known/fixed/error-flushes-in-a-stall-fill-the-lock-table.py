@@ -1,4 +1,4 @@
-"""A node's flushes keep nearly all of the server's lock table, and once that is full anyone's statement can get 53200.
+"""A node's flushes keep more locks than the server's lock table is made for, and once that is full anyone's statement can get 53200.
 A trigger writes eight partitioned tables, and each flush locks their newest partitions, which it does not need. The synchronous standby is away, so the flushes pile up.
 
 Control: one client.
@@ -7,7 +7,7 @@ Found by a model reading the locks of flushes.
 
 from rig import CONTROL, Query, expect, main, until
 
-CLIENTS, REACHED, LOCK_TABLE = 1 if CONTROL else 30, 8, 64 * 100
+CLIENTS, REACHED, BACKENDS = 1 if CONTROL else 36, 8, 90
 
 
 def case(site):
@@ -19,7 +19,7 @@ def case(site):
     writes = "".join(f"INSERT INTO log{n} VALUES (NEW.k);" for n in range(REACHED))
     admin.must(f"CREATE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {writes} RETURN NEW; END'")
     admin.must("CREATE TABLE t (k int); CREATE TRIGGER log AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION log()")
-    node = site.proxy(server, "--max-backends", 90)
+    node = site.proxy(server, "--max-backends", BACKENDS)
     clients = [node.wire(timeout=120) for _ in range(CLIENTS)]
     for n, client in enumerate(clients):
         client.must(f"SET work_mem = {1000 + n}")  # so that each has flushes of its own
@@ -46,7 +46,7 @@ def case(site):
     locks = int(admin.must("SELECT count(*) FROM pg_locks WHERE NOT fastpath")[0][0])
     standby("")
     assert all(client.read().ok for client in clients)
-    expect(locks <= LOCK_TABLE * 2 // 3, f"{CLIENTS} rows kept {locks} locks, of about {LOCK_TABLE}")
+    expect(locks <= 64 * BACKENDS, f"{CLIENTS} rows kept {locks} locks, and all of the node's backends stand for {64 * BACKENDS}")
     return f"{locks} locks"
 
 
