@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
-	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/carry"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
@@ -15,7 +15,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
 
@@ -60,10 +59,12 @@ func (s *session) couldMerge(st *prepared.Statement) bool {
 func (s *session) secure(checked bool) error {
 	l := s.link
 	if l.Risk(checked).NeedsBarrier() {
+		restart := s.holdIdleTimer()
 		if err := s.awaitBarrier(checked); err != nil {
 			l.Work.Commits.Interrupted = true // so that the loss is uncertain
 			return l.Lose(err)
 		}
+		defer restart()
 	}
 	if b := l.Work.Bookmark; b.Generation != 0 && l.Work.Commits.MayHaveStored(l.Work.Reach.Kinds.Has(reach.Stores|plain.Unseen)) {
 		s.m.pool.NoteWrite(b)
@@ -72,10 +73,17 @@ func (s *session) secure(checked bool) error {
 	return nil
 }
 
+// holdIdleTimer keeps the server from taking a client that awaits its reply for idle, unless it surely has no such timeout.
+func (s *session) holdIdleTimer() (restart func()) {
+	if s.env.IdleTimeout == 0 && s.txn.Idle() && !s.link.Work.Reach.Kinds.Has(plain.Settings|plain.AnySetting) {
+		return func() {}
+	}
+	return s.link.HoldIdleTimer()
+}
+
 func (s *session) awaitBarrier(checked bool) error {
 	l := s.link
-	// The client's own cancel has come too late for what is committed. Anybody else's is meant to end the wait.
-	if l.Work.Commits.Interrupted && (!s.signals.Cancelled() || l.Broken != nil) {
+	if l.Work.Commits.Interrupted && l.Broken != nil {
 		return link.ErrUnreplicated
 	}
 	risk, mayReset := l.Risk(checked), l.Work.Reach.Kinds.Has(plain.Relaxes|plain.AnySetting)
@@ -85,25 +93,21 @@ func (s *session) awaitBarrier(checked bool) error {
 		Spared:  func() bool { return risk.Spared(s.stillCannotSkip) },
 		Read:    func() bool { return risk.Read() && s.stillHolds() },
 	}
-	for {
+	for began := time.Now(); ; {
 		ctx := s.signals.Context()
 		if s.ctx.Err() != nil || s.signals.Aborted.Load() || s.signals.Killed.Load() {
 			return context.Canceled
 		}
 		switch err := s.m.barrier.Secure(ctx, l.Conn, doubt); {
 		case err != nil && ctx.Err() != nil:
-		case wasCancelled(err) && !l.Work.Reach.Kinds.Has(reach.Stores) && !s.m.barrier.StandbyAway(l.Conn): // it was not meant for this read
+		case !l.Work.Reach.Kinds.Has(reach.Stores) && s.m.barrier.Outlasts(err, l.Conn, time.Now()): // it was not meant for this read
+		case s.m.barrier.Outlasts(err, l.Conn, began):
 		case errors.Is(err, barrier.ErrNoBackend) && s.txn.Idle() && l.Ops.Head() == nil && l.Ops.State() == pipeline.Synced:
 			return doubt.SecureBy(s.link.RunBarrier)
 		default:
 			return err
 		}
 	}
-}
-
-func wasCancelled(err error) bool {
-	e, ok := wire.Refusal(err)
-	return ok && (e.Code == wire.CodeCancelled || backend.UndurableNotice(e))
 }
 
 // beforeCommit comes behind a transaction's last statement. If that may have skipped a row, its commit would wait for a
@@ -160,7 +164,7 @@ func (s *session) stillCannotSkip() bool {
 
 // stillHolds is for such statements too. It reports whether the server has the definitions by which they were proved.
 func (s *session) stillHolds() bool {
-	if s.owns() || s.link.Work.Reach.FallsShort() {
+	if s.owns() && (s.ranUnproved || !s.hasOwnBackend()) || s.link.Work.Reach.FallsShort() {
 		return false
 	}
 	changed, err := s.catalog.Refresh(s.aside(), plain.Now(), slices.Clone(s.link.Work.Reach.Verdicts))

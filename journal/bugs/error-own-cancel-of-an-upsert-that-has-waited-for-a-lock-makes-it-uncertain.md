@@ -8,7 +8,7 @@ Case: `error-own-cancel-of-an-upsert-that-has-waited-for-a-lock-makes-it-uncerta
 
 **Fix.** The cancels stop at the commit. If one has ended the wait, the flush waits again by a barrier.
 
-**Not changed.** An operator's cancel of that wait still gives 08007 (`error-operators-cancel-of-a-waiting-commit-makes-its-batch-uncertain`). It is sent to end the wait, and a barrier would begin it again for as long as the standby is away.
+An operator's cancel of that wait [was mended later](error-operators-cancel-of-a-waiting-commit-makes-its-batch-uncertain.md).
 A success would break the promise of durability. The manual now lists that cause.
 
 **Test.** The case.

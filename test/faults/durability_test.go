@@ -126,6 +126,43 @@ func TestCancelDuringReplicationWaitIsNoSuccess(t *testing.T) {
 	})
 }
 
+// Whoever cancels a commit comes too late. Its client is answered when the standby has the row, and stays.
+func TestCancelledCommitIsAnsweredOnceTheStandbyHasIt(t *testing.T) {
+	eachOwnServer(t, waitsForStandby, func(r *rig) {
+		standby := r.db.Via(startStandby(r.T, r.pg, nil).Addr)
+		client := r.via().With("synchronous_commit", "remote_apply").Dial(r)
+		for name, send := range paths {
+			r.expect(send(r, client), acknowledged)
+			standby.Exec(r, "SELECT pg_wal_replay_pause()")
+			harness.Eventually(r, "the replay to pause", func() bool { return standby.Rows(r, "SELECT WHERE pg_get_wal_replay_pause_state() = 'paused'") != nil })
+			a := send(r, client)
+			r.awaitBackends(1, "wait_event = 'SyncRep'")
+			r.db.Exec(r, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+			r.awaitBackends(1, "wait_event = 'SyncRep' AND query LIKE '%pg_logical_emit_message%'")
+			if a.answered() {
+				r.Fatalf("a row %s is answered ahead of the standby: %v", name, a)
+			}
+			standby.Exec(r, "SELECT pg_wal_replay_resume()")
+			r.expect(a, acknowledged)
+		}
+		r.audit()
+	})
+}
+
+// A transaction whose backend is gone before its COMMIT is sent has not committed, however soon that follows.
+func TestCommitBehindALossIsNotUncertain(t *testing.T) {
+	eachOwnServer(t, nil, func(r *rig) {
+		for _, commit := range []harness.Step{harness.Query("COMMIT"), harness.Extended("COMMIT"), harness.Query("SELECT 2; COMMIT")} {
+			client := r.db.Via(harness.StartProxy(r, r.db.URL()).Addr).Dial(r)
+			client.MustQuery(r, "BEGIN; INSERT INTO plain (token) VALUES ('unsent')")
+			r.db.Exec(r, "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE state = 'idle in transaction'")
+			if replies := client.Do(commit); replies.Code() != "57P01" {
+				r.Errorf("want 57P01, got:\n%v", replies)
+			}
+		}
+	})
+}
+
 func TestStricterCommitLevelIsKept(t *testing.T) {
 	t.Parallel()
 	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {

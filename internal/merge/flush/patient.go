@@ -2,7 +2,6 @@ package flush
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -103,14 +102,6 @@ func (p *program) allowWaits() {
 	if limit := p.backend.patient.TransactionTimeout; limit != "" {
 		p.set("transaction_timeout", []byte(limit))
 	}
-}
-
-// outlastCancels follows a commit, for which the client's cancel is too late. If that has ended the wait for a standby, it waits again.
-func (b *Backend) outlastCancels(end ending) ending {
-	if b.patient != nil && b.patient.StopCancels() && errors.Is(end.uncertain, errUnreplicated) {
-		end.uncertain = b.awaitDurable()
-	}
-	return end
 }
 
 // IsRowsError reports whether a patient flush has had an error that its client's text would.

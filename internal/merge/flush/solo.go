@@ -136,7 +136,7 @@ func (b *Backend) Follow(job *Job) []Followed {
 			end = ending{failure: &failure{err: errNotReached}}
 		}
 		over = over || isFatal(end.uncertain) || end.failure != nil && isFatal(end.failure.err)
-		b.judgeFollower(rows[i], end, &results[i].Result)
+		b.judgeFollower(rows[i], b.outlastCancels(end), &results[i].Result)
 		if whole = whole && results[i].End == batch.Committed; whole && i > 0 {
 			results[i-1].Commit = time.Duration(results[i].began-results[i-1].ended) * time.Microsecond
 		}

@@ -105,13 +105,15 @@ func (l *Link) Fate() ending.Fate {
 		return ending.Unsent
 	case wire.HasCode(l.Broken, sqlerr.CodeIdle): // the server was still waiting for the request
 		return ending.RolledBack
-	case l.Work.Flight.Stop != flight.Unstopped, l.readsOnStandby():
+	case l.Undecided, l.Work.Flight.Stop != flight.Unstopped, l.readsOnStandby():
 		return ending.RolledBack
-	case l.Work.Flight.MayHaveCommitted(l.Work.Mixed):
+	case l.mayCommit():
 		return ending.Uncertain
 	}
 	return ending.RolledBack
 }
+
+func (l *Link) mayCommit() bool { return l.Work.Flight.MayHaveCommitted(l.Work.Mixed) }
 
 // readsOnStandby reports whether a commit would have taken both a promotion and a mistake of the proofs.
 func (l *Link) readsOnStandby() bool {

@@ -54,11 +54,14 @@ type Line struct {
 	Reach   *plain.State        // what the client's statements may have changed
 	Placed  func(name []byte)   // is told of each name under which the backend may get a client's statement
 
+	MayCommit func() bool // reports whether the request's messages may, written or not
+
 	Resent plain.Moment // when a trial was last rolled back
 
 	Bound     bool // the transaction has made a portal, or run a Query
 	Sent      bool // and that message has been written, not only queued
 	ParsedOwn bool // the node has queued a Parse of its own since the client's last Execute
+	Undecided bool // all that was written has been answered, and none of it may have committed
 	CaughtUp  bool // the backend has answered part of the request, and was then idle
 
 	asksFor  overhead.Kind // see AskFor
@@ -98,7 +101,7 @@ func (l *Line) ExchangeBut(few int) error {
 	if l.Ops.State() == pipeline.Skipping {
 		l.Ops.Skip(l.Replies.Undo)
 	}
-	if l.Bound && !l.Sent {
+	if l.Bound && !l.Sent || l.Undecided && l.MayCommit() {
 		if err := l.Hear(); err != nil {
 			return err
 		}
@@ -122,7 +125,7 @@ func (l *Line) ExchangeBut(few int) error {
 	}
 	if few == 0 {
 		l.Ops.Clear()
-		l.names = l.names[:0]
+		l.names, l.Undecided = l.names[:0], l.Sent && !l.MayCommit()
 	}
 	return nil
 }
@@ -189,7 +192,7 @@ func (l *Line) Lose(cause error) error {
 // Write leaves a failure for the next exchange to report.
 func (l *Line) Write(p []byte) {
 	if l.Broken == nil {
-		l.Sent, l.Broken = l.Bound, l.Conn.Write(p)
+		l.Sent, l.Undecided, l.Broken = l.Bound, false, l.Conn.Write(p)
 	}
 }
 
@@ -198,6 +201,15 @@ func (l *Line) StopIdleTimer() {
 	if l.Broken == nil {
 		l.Broken = l.Conn.Write(wire.AppendEmpty(nil, wire.MsgFlush))
 	}
+}
+
+// HoldIdleTimer is StopIdleTimer for a wait that holds back a reply. restart follows it. Any loss shows at the next exchange.
+func (l *Line) HoldIdleTimer() (restart func()) {
+	if l.Ops.Head() != nil || l.Ops.State() != pipeline.Synced { // the server is not ready, so none runs
+		return func() {}
+	}
+	l.StopIdleTimer()
+	return func() { _ = l.Ping() }
 }
 
 // Keep copies a name out of the client's buffer, for as long as the ops live.

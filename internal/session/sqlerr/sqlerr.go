@@ -11,6 +11,7 @@ import (
 const (
 	CodeUnsent             = "08001"
 	CodeAborted            = "25P02"
+	CodeIdleInTransaction  = "25P03"
 	CodeTransactionTimeout = "25P04"
 	CodeNoSavepoint        = "3B001"
 	CodeTerminated         = "57P01"

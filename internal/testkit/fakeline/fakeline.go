@@ -34,7 +34,7 @@ type Server struct {
 // New returns a Server whose Line is ready for use.
 func New(reach *plain.State) *Server {
 	s := &Server{Rows: map[string][][]string{}, Errors: map[string]string{}, Undoes: func(*relay.Op, bool) {}}
-	s.Line = relay.Line{Conn: backend.Over(s), Reach: reach, Placed: func([]byte) {}, Sent: true}
+	s.Line = relay.Line{Conn: backend.Over(s), Reach: reach, Placed: func([]byte) {}, Sent: true, MayCommit: func() bool { return true }}
 	s.Line.Client = relay.Client{Txn: new(txn.State), Signals: new(interrupt.Signals), Replies: s}
 	return s
 }

@@ -203,3 +203,10 @@ func (b *Barrier) StandbyAway(conn *backend.Conn) bool {
 	mark, since := conn.LastMark(), b.committing.Load()
 	return mark != nil && mark.Standby && (mark.Absent || since != nil && time.Since(*since) > stuckAfter)
 }
+
+// Outlasts reports whether a barrier that has failed with err should run again, for a wait that began at that time.
+// A cancel comes too late for a commit. It ends the wait only if it hits a barrier whose standby is away, as an operator's is meant to.
+func (b *Barrier) Outlasts(err error, conn *backend.Conn, began time.Time) bool {
+	e, refused := wire.Refusal(err)
+	return refused && (e.Code == wire.CodeCancelled || backend.UndurableNotice(e) && !b.StandbyAway(conn) && time.Since(began) < stuckAfter)
+}

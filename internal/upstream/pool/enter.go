@@ -97,7 +97,7 @@ func (p *Pool) Terminate(ctx context.Context, login backend.Login, conn *backend
 func (p *Pool) terminate(ctx context.Context, one process) bool {
 	sql := fmt.Sprintf(terminateSQL, one.conn.PID, sqltext.QuoteLiteral(one.login.User))
 	rows, _ := p.QueryOwn(ctx, sql+" AND pg_catalog.pg_has_role(usesysid, 'USAGE')")
-	if len(rows) == 0 { // the proxy's role lacks the right
+	if len(rows) == 0 && ctx.Err() == nil { // the proxy's role lacks the right
 		rows, _ = p.ScriptAs(ctx, one.login, "SET LOCAL ROLE NONE; "+sql)
 	}
 	return len(rows) == 1

@@ -179,7 +179,7 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 			late = fmt.Errorf("%s takes writes, but %s has connect-timeout to answer; wait, or %w", c.Address, r.Address, ErrNeedsOperator)
 		case !r.answers():
 			silent = append(silent, r.Address)
-		case r.State != Writable && m.isAhead(r, c), lacks && m.hasCommit(r, missing, m.isAtPrimary(c) || !seen.Standby && c.Timeline == m.Timeline):
+		case r.State != Writable && m.isAhead(r, c), lacks && !m.follows(r, c) && m.hasCommit(r, missing, m.isAtPrimary(c) || !seen.Standby && c.Timeline == m.Timeline):
 			ahead = lacksRows(c, r)
 		}
 	}
@@ -234,6 +234,11 @@ func (m Memory) isAhead(r, c Report) bool {
 // outlasts reports whether a standby's log may end a transaction past the end of another's.
 func (r Replay) outlasts(other Replay) bool {
 	return r.Received > max(r.Applied, other.Received) || r.Applied > other.Applied && r.Ended != other.Ended && r.Ended != ""
+}
+
+// follows reports whether a standby streams on the candidate's timeline, which is later than the primary's. Its position then says nothing of that.
+func (m Memory) follows(r, c Report) bool {
+	return r.State == Standby && r.Streams && c.Streams && r.Timeline == c.Timeline && c.succeeds(m.Place)
 }
 
 // hasCommit reports whether a server that takes no writes has one of the primary's. Beside a promoted candidate,

@@ -34,15 +34,20 @@ func parseReport(text string, now time.Time) Report {
 		case "applied":
 			_, _ = fmt.Sscan(value, &r.Replay.Applied)
 			r.Replay.Received = r.LSN
+		case "resumed":
+			_, _ = fmt.Sscan(value, &r.Resumed.LSN)
 		case "torn":
 			r.Torn = true
+		case "streams":
+			r.Streams = true
 		case "committed", "aborted":
 			r.Outcomes = Outcomes{1000, name[:1]}
 		default:
 			r.Witnessed, r.Ordered, r.Stuck = name == "witnessed" || name == "ordered", name == "ordered", name == "stuck"
 		}
 	}
-	r.Resumed = Resumption{LSN: r.LSN, XID: r.LSN}
+	r.Resumed.LSN = cmp.Or(r.Resumed.LSN, r.LSN)
+	r.Resumed.XID = r.Resumed.LSN
 	return r
 }
 
@@ -126,6 +131,12 @@ var stories = map[string]string{
 		a:writable b:standby => a
 		a:standby,run=restored,lsn=40 b:standby => <nil>
 		a:writable,run=restored,tl=2,lsn=50 b:standby => lacks rows`,
+	"a failover and its return, both unseen": `
+		a:writable b:standby,lsn=50 => a
+		a:writable,run=back,tl=3,lsn=60 b:standby,run=apart,tl=3,lsn=110 => lacks rows
+		a:writable,run=again,tl=4,lsn=60,streams b:standby,run=rebuilt,tl=4,lsn=60,streams => a
+		a:writable,run=third,tl=6,lsn=200,resumed=60,streams b:standby,run=old,tl=4,lsn=110,streams => lacks rows
+		a:writable,run=fourth,tl=7,lsn=200,resumed=60,streams b:standby,run=new,tl=7,lsn=190,streams => a`,
 	"a standby that has not followed": `
 		a:writable,tl=2 b:standby,lsn=90 => a
 		a:writable,tl=2,lsn=120 b:standby,lsn=110 => a

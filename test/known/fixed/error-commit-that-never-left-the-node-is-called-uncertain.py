@@ -1,15 +1,7 @@
-"""A transaction gets 08007, "it may have been committed", though its link broke before its last insert and its COMMIT had left the node.
+"""A transaction whose link breaks before its last insert and its COMMIT have left the node is not told that it may have committed.
 
-The node has sent the request's first part, and then reads the definitions behind a new statement on another backend. The links break meanwhile.
-It does not look at the client's backend again, writes the rest into the dead socket, and calls the outcome uncertain.
-
-Who meets it: a pipeline with BEGIN and COMMIT of which a part has been sent, in a failover, whose look-up waits for the new primary.
-In the record the node had itself closed that backend 150 ms before, and the write had failed at once.
+The node has sent the request's first part, and the links break while it reads the definitions behind a new statement.
 Control: the client sends no Flush, so that nothing has been sent when the links break. It gets 08001.
-Cause: `ExchangeBut` in internal/session/relay/line.go calls `Hear` only while `!l.Sent`, and `Fate` in internal/session/link/outcome.go
-counts a COMMIT as sent once it is queued behind anything that was, even if its write fails with no byte written.
-Fix to consider: hear the backend after each wait, and let `Fate` go by whether the message that commits was written.
-Shows by chance.
 Found by a model checking a record of clients under faults.
 """
 

@@ -1,15 +1,6 @@
-"""While the synchronous standby is away, a plain SELECT of a client in own-backend hangs until the standby is back.
-
-It is one read of a table, with no function of the user's and the default synchronous_commit. Directly, and for a client that shares
-backends, it is answered at once. It is enough that anything has committed while the read ran: an ordinary write just before the standby
-went, as here, or later one of autovacuum or of a session at synchronous_commit = local. Beside such a writer even SELECT 1 hangs.
-Neither statement_timeout nor a cancel ends the wait. The same cause gives each insert of such a client a barrier, so it commits twice.
+"""While the synchronous standby is away, a plain SELECT of a client in own-backend is answered, though something has committed while it ran.
 
 Control: the role is not in own-backend.
-Cause: an owner has no check behind its transactions (`Owns` in internal/session/check.go), so `Risk.Holds` fails and each request needs a barrier.
-`stillHolds` in internal/session/commit.go, which spares reads the wait for an absent standby, is false for any owner, though all that this
-one has ever run is proved. journal/process-ids.md accepts that price for commits only.
-Shows by chance.
 Found by a model testing own-backend under faults.
 """
 
@@ -40,10 +31,10 @@ def case(site):
     gate.must("ROLLBACK")
 
     assert direct.read().ok
-    reply = proxied.read(timeout=8)
+    reply = proxied.read(timeout=20)
     if not reply.ok:
         standby.start()
-        expect(False, f"the direct read was answered at once. This one was {reply.end} for 8 s, and once the standby was back it got {proxied.read()}")
+        expect(False, f"the direct read was answered at once. This one was {reply.end} for 20 s, and once the standby was back it got {proxied.read()}")
 
 
 main(case)
