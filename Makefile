@@ -11,7 +11,7 @@ PACKAGE_VERSION = $(shell echo '$(VERSION)' | sed -E 's/^v//; s/\+.*//; s/-([0-9
 # An archive has the manual alone, so its links to the journal and the code become text.
 UNLINK_SOURCE = sed -E -z -i 's,\[([^][]*)\]\((\.\./)?((journal|cmd|internal|scripts|test|\.ci)/[^)]*)\),\1 (in the source: `\3`),g'
 
-.PHONY: build demo soak test test-long test-versions test-affinity test-race race-units race-campaign test-drivers test-packaging test-patroni test-known lint dist clean
+.PHONY: build demo soak test test-long test-versions test-affinity test-race race-units race-campaign test-drivers test-packaging test-patroni test-known test-checker lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/ ./cmd/...
@@ -74,6 +74,10 @@ test-patroni:
 # Runs the cases of fixed and open bugs. Needs what test-packaging does, and Debian's python3 with psycopg 2 and 3 and asyncpg.
 test-known: build
 	test/known/run $(KNOWN_FLAGS)
+
+# A fault campaign that shares no code with the product, on the first server in PGCARPOOL_PG_BIN. See test/checker/README.md.
+test-checker: build
+	go run ./test/checker -pgcarpool bin/pgcarpool $(addprefix -pgbin ,$(firstword $(subst :, ,$(PGCARPOOL_PG_BIN)))) $(CHECKER_FLAGS)
 
 lint:
 	go vet -tags drivers,packaging,patroni ./...

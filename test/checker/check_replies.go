@@ -58,6 +58,9 @@ func (c *checker) faultsDuring(a *action, s *step) (own []string, elsewhere bool
 		if slices.Contains(f.Overdue, a.Node) {
 			own = append(own, "evict")
 		}
+		if slices.Contains(f.Freed, a.Node) {
+			own = append(own, "crash")
+		}
 	}
 	return own, elsewhere
 }
@@ -169,7 +172,7 @@ func (c *checker) checkRetry(a *action, s *step, own []string) {
 	timed := strings.Contains(s.Command, "run_script") ||
 		slices.ContainsFunc(a.Writes, func(w *write) bool { return w.Table == "reading" && w.sent >= s.Since && w.sent <= s.Sent })
 	switch {
-	case strings.Contains(s.Message, "without the session's startup parameters") && *lend && disturbed: // P207
+	case strings.Contains(s.Message, "without the session's startup parameters") && disturbed:
 		c.known("P5", a, "40001 on a borrowed backend, in a fault")
 	case strings.Contains(s.Message, "has waited in pgcarpool") && timed && s.Done-a.Steps[0].Sent >= 10*time.Millisecond: // P198
 		c.known("P5", a, "40001 for a held write whose time may decide a conflict, or unproved code")
@@ -211,7 +214,7 @@ func (c *checker) checkLoss(a *action, s *step, symptom string, own []string, el
 	excused := slices.ContainsFunc(own, func(name string) bool { return explains(name, symptom, a, s) })
 	if excused && symptom == "55000" {
 		c.known("P36", a, "a drawn value is forgotten")
-	} else if !excused && symptom == "08007" && s.Commits && slices.Contains(own, "cancel") {
+	} else if !excused && symptom == "08007" && (s.Commits || strings.Contains(s.Command, " TABLE ")) && slices.Contains(own, "cancel") {
 		c.known("P20", a, "08007 with no failure, after an operator's cancel")
 		excused = true
 	}

@@ -185,7 +185,7 @@ func promotes(fault string) bool {
 // mayLoseCommits reports whether a commit that others could see may be gone after the fault. A clean restart loses none,
 // and a switchover only those of clients that the pause has not held.
 func mayLoseCommits(f *fault) bool {
-	return promotes(f.Name) && (f.Name != "switchover" || *rivals > 0 || f.Overdue != nil) || (f.Name == "crash" || f.Name == "side") && f.Detail != "fast"
+	return promotes(f.Name) && (f.Name != "switchover" || *rivals > 0 || f.Overdue != nil || f.Freed != nil) || (f.Name == "crash" || f.Name == "side") && f.Detail != "fast"
 }
 
 // mayBeUndone reports whether an action may have committed on a primary that was replaced before its standby had that.

@@ -40,6 +40,7 @@ type injector struct {
 	*cluster
 	record      *record
 	recordLock  sync.Mutex
+	resumes     []*resume // under that lock
 	versionLock sync.Mutex
 	version     int
 }

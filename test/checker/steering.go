@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -74,12 +75,50 @@ func (in *injector) hold(f *fault, node int, command, opposite, upstream string,
 		in.record.Windows = append(in.record.Windows, w)
 		in.recordLock.Unlock()
 	}
+	if opposite == "RESUME" || opposite == "RESUME default" {
+		defer in.noteResume(node)()
+	}
 	c.run(opposite)
 	c.close(f, "P100")
 	for end := now() + patience; c.err != nil && now() < end && len(n.exit) == 0; time.Sleep(50 * time.Millisecond) {
 		c = n.console()
 		c.run(opposite)
 		c.close(&fault{}, "")
+	}
+}
+
+// A resume is the time in which a plain RESUME may have reached a node. That frees it from PAUSE ALL NODES too.
+type resume struct {
+	node     int
+	from, to time.Duration
+}
+
+func (in *injector) noteResume(node int) (done func()) {
+	in.recordLock.Lock()
+	defer in.recordLock.Unlock()
+	r := &resume{node, now(), math.MaxInt64}
+	in.resumes = append(in.resumes, r)
+	return func() {
+		in.recordLock.Lock()
+		defer in.recordLock.Unlock()
+		r.to = now()
+	}
+}
+
+// noteOrder records for how long each node has been held by a PAUSE ALL NODES that was sent at began, and answered at from.
+func (in *injector) noteOrder(f *fault, began, from time.Duration) {
+	in.recordLock.Lock()
+	defer in.recordLock.Unlock()
+	for node := range in.nodes {
+		w := window{"PAUSE ALL", "*", node, from, now()}
+		if i := slices.IndexFunc(in.resumes, func(r *resume) bool { return r.node == node && r.to > began }); i >= 0 {
+			if w.To = in.resumes[i].from; f.Name != "pause-all" {
+				f.Freed = append(f.Freed, node)
+			}
+		}
+		if w.From < w.To {
+			in.record.Windows = append(in.record.Windows, w)
+		}
 	}
 }
 
@@ -266,13 +305,9 @@ func (in *injector) pauseAll(f *fault, random *rand.Rand, span time.Duration) {
 		in.makeStandby(old)
 	}
 	time.Sleep(time.Second + span/2)
-	in.recordLock.Lock()
-	for node := range in.nodes {
-		if taken {
-			in.record.Windows = append(in.record.Windows, window{"PAUSE ALL", "*", node, from, now()})
-		}
+	if taken {
+		in.noteOrder(f, began, from)
 	}
-	in.recordLock.Unlock()
 	if !until(func() bool {
 		c := pick(random, in.nodes...).console()
 		defer c.close(&fault{}, "")

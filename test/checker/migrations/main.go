@@ -315,8 +315,9 @@ func (a *attempt) questions(history []string) (all []question) {
 	return all
 }
 
-// answer asks a direct connection all that the attempts need.
-func answer(database string, history []string, attempts []*attempt) map[question]string {
+// answer asks direct connections all that the attempts need. A prepared statement keeps a domain's old default until it is planned
+// again, which the server may do at any time. So one connection keeps its plans, and another drops them after each migration.
+func answer(database string, history []string, attempts []*attempt) map[question][]string {
 	toRun, toPrepare := make([]map[question]bool, len(history)+1), make([]map[question]bool, len(history)+1)
 	for state := range toRun {
 		toRun[state], toPrepare[state] = map[question]bool{}, map[question]bool{}
@@ -330,9 +331,10 @@ func answer(database string, history []string, attempts []*attempt) map[question
 		}
 	}
 	admin := makeDatabase(database)
-	var wires []*pgproto3.Frontend
+	var keeping, dropping []*pgproto3.Frontend
 	for _, zone := range zones {
-		wires = append(wires, must(connect(*server, "app", database, zone).Hijack()).Frontend)
+		keeping = append(keeping, must(connect(*server, "app", database, zone).Hijack()).Frontend)
+		dropping = append(dropping, must(connect(*server, "app", database, zone).Hijack()).Frontend)
 	}
 	name := func(q question) string { return fmt.Sprint(q.table, q.statement, q.preparedAt) }
 	var asked []*attempt
@@ -340,16 +342,23 @@ func answer(database string, history []string, attempts []*attempt) map[question
 		if state > 0 {
 			must(run(admin, history[state-1]))
 		}
+		for _, wire := range dropping {
+			wire.Send(&pgproto3.Query{String: "DISCARD PLANS"})
+			read(wire)
+		}
 		for q := range toPrepare[state] {
-			q.prepare(wires[q.zone], name(q))
+			q.prepare(keeping[q.zone], name(q))
+			q.prepare(dropping[q.zone], name(q))
 		}
 		for q := range toRun[state] {
-			asked = append(asked, q.ask(wires[q.zone], name(q)))
+			if asked = append(asked, q.ask(keeping[q.zone], name(q))); q.mode == named {
+				asked = append(asked, q.ask(dropping[q.zone], name(q)))
+			}
 		}
 	}
-	answers, stored := map[question]string{}, readLog(admin, database)
+	answers, stored := map[question][]string{}, readLog(admin, database)
 	for _, a := range asked {
-		answers[a.question] = a.gist(stored)
+		answers[a.question] = append(answers[a.question], a.gist(stored))
 	}
 	return answers
 }
@@ -381,16 +390,18 @@ func main() {
 		got, questions := a.gist(stored), a.questions(history)
 		kind := fmt.Sprint(codePattern.FindAllString(got, -1))
 		outcomes[kind]++
-		if slices.ContainsFunc(questions, func(q question) bool { return answers[q] == got }) {
+		if slices.ContainsFunc(questions, func(q question) bool { return slices.Contains(answers[q], got) }) {
 			continue
 		}
-		kind += fmt.Sprint(" for ", codePattern.FindAllString(answers[questions[0]], -1), " in mode ", a.mode)
+		kind += fmt.Sprint(" for ", codePattern.FindAllString(answers[questions[0]][0], -1), " in mode ", a.mode)
 		if wrong[kind]++; wrong[kind] == 1 {
 			fmt.Printf("\n%s: %+v, prepared %v, ran %v in %s, amid %q\n  got:    %s\n", kind, a.question, a.prepared, a.ran, a.done.Sub(a.sent),
 				history[max(0, a.ran.first-1):a.ran.last], got)
 			seen := map[string]bool{}
 			for _, q := range questions {
-				seen[answers[q]] = true
+				for _, direct := range answers[q] {
+					seen[direct] = true
+				}
 			}
 			fmt.Println("  direct:", strings.Join(slices.Sorted(maps.Keys(seen)), "\n  or:     "))
 		}
