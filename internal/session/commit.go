@@ -98,11 +98,12 @@ func (s *session) awaitBarrier(checked bool) error {
 		if s.ctx.Err() != nil || s.signals.Aborted.Load() || s.signals.Killed.Load() {
 			return context.Canceled
 		}
+		doubt.StandsIn = s.txn.Idle() && l.Ops.Head() == nil && l.Ops.State() == pipeline.Synced
 		switch err := s.m.barrier.Secure(ctx, l.Conn, doubt); {
 		case err != nil && ctx.Err() != nil:
 		case !l.Work.Reach.Kinds.Has(reach.Stores) && s.m.barrier.Outlasts(err, l.Conn, time.Now()): // it was not meant for this read
 		case s.m.barrier.Outlasts(err, l.Conn, began):
-		case errors.Is(err, barrier.ErrNoBackend) && s.txn.Idle() && l.Ops.Head() == nil && l.Ops.State() == pipeline.Synced:
+		case errors.Is(err, barrier.ErrNoBackend) && doubt.StandsIn:
 			return doubt.SecureBy(s.link.RunBarrier)
 		default:
 			return err

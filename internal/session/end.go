@@ -39,6 +39,7 @@ func (s *session) endForDrain() error {
 }
 
 func (s *session) farewell() *farewell.Client {
+	s.catchUpToPart()
 	return &farewell.Client{
 		Client: s.client, Socket: s.socket, In: &s.in.Reader, Pace: &s.pace, Tidier: s.tidy(),
 		StallTimeout: s.m.cfg.ClientStallTimeout, LeaveBy: &s.m.leaveBy, Signals: &s.signals,

@@ -134,13 +134,19 @@ func (c *Conn) CloseWrite() error {
 }
 
 // Undelivered returns how many bytes the peer has yet to acknowledge. A Unix socket's are with the peer at once.
-func (c *Conn) Undelivered() (bytes int) {
-	if c.unix == nil {
-		_ = c.control(func(fd int) error { // a closed socket has none
-			bytes = socket.Undelivered(fd)
-			return nil
-		})
+func (c *Conn) Undelivered() int {
+	if c.unix != nil {
+		return 0
 	}
+	return c.Queued()
+}
+
+// Queued returns how much of the socket's send buffer is in use.
+func (c *Conn) Queued() (bytes int) {
+	_ = c.control(func(fd int) error { // a closed socket has none
+		bytes = socket.Undelivered(fd)
+		return nil
+	})
 	return bytes
 }
 

@@ -81,11 +81,7 @@ func (c *Client) letRead() {
 // along with it, and so does the firewall rule for HAProxy. After an error that leaves the connection open in the client's
 // eyes, its next statement meets a plain close: a FATAL error would fail one more on postgres.js 3 and Sequelize.
 func (c *Client) part(out []byte, cause error, prompt bool) error {
-	patience := Parting
-	if !c.Signals.Killed.Load() { // it may be behind with replies that it is owed
-		patience = max(LastWords, c.StallTimeout)
-	}
-	c.Raw.SetWriteDeadline(time.Now().Add(patience))
+	c.Raw.SetWriteDeadline(time.Now().Add(Patience(c.Signals, c.StallTimeout)))
 	c.Raw.SetReadDeadline(c.closeBy(cause))
 	told := errors.Is(cause, ending.ErrTold)
 	seemsOpen := told || errors.Is(cause, ending.ErrSeenOff) || errors.Is(cause, ending.ErrUnheeded)
@@ -113,6 +109,14 @@ func (c *Client) part(out []byte, cause error, prompt bool) error {
 	}
 	c.Raw.SetDeadline(time.Now().Add(Parting))
 	return nil
+}
+
+// Patience returns how long a client may take to read its last replies. It may be behind with some that it is owed.
+func Patience(signals *interrupt.Signals, stallTimeout time.Duration) time.Duration {
+	if signals.Killed.Load() {
+		return Parting
+	}
+	return max(LastWords, stallTimeout)
 }
 
 // refuseStream fails a request that begins a stream of node-postgres, which waits for a ReadyForQuery even after a close.

@@ -59,9 +59,16 @@ func MarksMatter(conn *backend.Conn) bool {
 // FreshTicketFor is for work that is expected to need one. Others' earlier commits then cannot make it wait for a standby.
 func (b *Barrier) FreshTicketFor(ctx context.Context, conn *backend.Conn) Ticket {
 	if MarksMatter(conn) && !b.pool.Down() {
-		_, _ = b.marks.join(ctx, conn, nil) // the old mark will do
+		_ = b.renewMark(ctx, conn) // the old one will do
 	}
 	return TicketFor(conn)
+}
+
+func (b *Barrier) renewMark(ctx context.Context, conn *backend.Conn) error {
+	return b.whileServed(ctx, func(ctx context.Context) error {
+		_, err := b.marks.join(ctx, conn, nil)
+		return err
+	})
 }
 
 // ErrNoBackend says that the node has no connection of its own, and can open none.
@@ -75,10 +82,11 @@ var (
 // Doubt is what is known of the commits since a Ticket.
 type Doubt struct {
 	Ticket
-	OnDisk  bool        // so that only a standby may lack them
-	Applies bool        // they were to wait until a standby shows them
-	Spared  func() bool // reports that if nothing has committed, they need no wait, whatever rows they have met
-	Read    func() bool // if it is set, reports that they have all but surely only read, and need not wait for a standby that is away
+	OnDisk   bool        // so that only a standby may lack them
+	Applies  bool        // they were to wait until a standby shows them
+	Spared   func() bool // reports that if nothing has committed, they need no wait, whatever rows they have met
+	StandsIn bool        // the caller could use SecureBy, and so should not wait for a full server
+	Read     func() bool // if it is set, reports that they have all but surely only read, and need not wait for a standby that is away
 }
 
 // Secure returns nil once all that conn has committed since the ticket is durable, and all that it has seen.
@@ -86,16 +94,37 @@ type Doubt struct {
 func (b *Barrier) Secure(ctx context.Context, conn *backend.Conn, d Doubt) error {
 	standby := MarksMatter(conn)
 	if !b.pool.Down() {
-		r, err := b.looks.join(ctx, conn, d.mark)
+		var r *round
+		err := b.whileServed(ctx, func(ctx context.Context) (err error) {
+			r, err = b.looks.join(ctx, conn, d.mark)
+			return err
+		})
 		standby = standby || err == nil && !r.alone
 		if err == nil && r.conn.Witnesses(conn.Run(), d.at) && (r.alone && (r.flushed || d.OnDisk) || slices.Contains(r.quiet, d.mark) && d.Spared()) {
 			return nil
 		}
 	}
-	if standby && d.Read != nil && d.Read() {
+	switch {
+	case standby && d.Read != nil && d.Read():
 		return b.awaitBriefly(ctx, conn, d)
+	case d.StandsIn:
+		return b.whileServed(ctx, func(ctx context.Context) error { return b.await(ctx, conn, d) })
 	}
 	return b.await(ctx, conn, d)
+}
+
+// whileServed ends a wait with ErrNoBackend once the node is known to have no backend for it.
+func (b *Barrier) whileServed(ctx context.Context, wait func(context.Context) error) error {
+	served, stop := b.pool.WhileOwnServed(ctx)
+	defer stop()
+	err := served.Err()
+	if err == nil {
+		err = wait(served)
+	}
+	if err != nil && served.Err() != nil && ctx.Err() == nil {
+		return ErrNoBackend
+	}
+	return err
 }
 
 // awaitBriefly is await, unless the standby is away.
@@ -191,8 +220,7 @@ func (b *Barrier) connection(ctx context.Context, client *backend.Conn) (conn *b
 
 // StandbyNamed asks the server whether its commits wait for a standby. In doubt they do.
 func (b *Barrier) StandbyNamed(ctx context.Context, conn *backend.Conn) bool {
-	_, err := b.marks.join(ctx, conn, nil)
-	return err != nil || conn.LastMark().Standby
+	return b.renewMark(ctx, conn) != nil || conn.LastMark().Standby
 }
 
 // stuckAfter is how long a commit waits before its standby is taken to be away.

@@ -18,17 +18,14 @@ type Lease struct {
 	pool         *Pool
 	slot         *ledger.Slot // nil once it has ended
 	readsCatalog bool         // for the metrics
+	onSufferance bool
 }
 
 // Opened returns when the backend's login ended.
 func (l *Lease) Opened() time.Time { return l.slot.Opened() }
 
-// Lent reports whether the lease has a place that is kept for other logins.
-func (l *Lease) Lent() bool {
-	l.pool.mu.Lock()
-	defer l.pool.unlock()
-	return l.slot.Lent()
-}
+// OnSufferance reports whether the lease has a kept place, which it must give back sooner than wait for a table's lock.
+func (l *Lease) OnSufferance() bool { return l.onSufferance }
 
 // Release returns a backend that is at ReadyForQuery outside a transaction. One
 // that is pinned, has listened, has failed or has unread input is closed.

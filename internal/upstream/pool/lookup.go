@@ -62,6 +62,22 @@ func (p *Pool) WithOwn(ctx context.Context, exchange func(context.Context, *back
 	return p.lookUp(ctx, func() (*Lease, error) { return p.acquireOwn(ctx, Request{}) }, exchange)
 }
 
+// WhileOwnServed returns a context that also ends once the server is full, and the node has no backend of its own.
+func (p *Pool) WhileOwnServed(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	if p.lacksOwn.Load() {
+		cancel()
+		return ctx, cancel
+	}
+	watch := time.AfterFunc(ledger.TickInterval, func() {
+		defer cancel()
+		for tick := time.Tick(ledger.TickInterval); ctx.Err() == nil && !p.lacksOwn.Load(); {
+			<-tick
+		}
+	})
+	return ctx, func() { watch.Stop(); cancel() }
+}
+
 // withOwnElsewhere is WithOwn on a new backend in another database, which is closed at once.
 func (p *Pool) withOwnElsewhere(exchange func(context.Context, *backend.Conn) error) error {
 	own := p.Own()

@@ -45,6 +45,7 @@ type Pool struct {
 	loginCache time.Duration
 	warden     atomic.Pointer[Warden]
 	rotates    atomic.Bool
+	lacksOwn   atomic.Bool               // as of the last sweep
 	stillSince atomic.Uint64             // see Tell
 	resumed    atomic.Pointer[time.Time] // when the last pause ended
 	orphans    atomic.Pointer[gate.Orphans]

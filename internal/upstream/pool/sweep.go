@@ -32,6 +32,7 @@ func (p *Pool) sweep() {
 	now := time.Now()
 	p.glanceAfterWork(now)
 	p.stepAt(ledger.Tick{}, now)
+	p.lacksOwn.Store(p.ledger.LacksOwn())
 	for _, s := range p.slots() {
 		if s.Out() && now.Sub(s.Since()) > tendAfter {
 			p.later(s.Conn().Tend)

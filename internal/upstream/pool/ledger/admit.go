@@ -24,7 +24,12 @@ func (l *Ledger) admits(q *queue, now time.Time) bool {
 	case q.kind == backend.Own && q.class == Lookup && !q.group.Has(looksUp): // trials that hang must not keep the node from checking the primary
 		return true
 	}
-	return l.budget.admits(q.class, another) || q.leases == 0 && l.budget.admits(q.class, l.needOf(q))
+	return l.budgetAdmits(q)
+}
+
+func (l *Ledger) budgetAdmits(q *queue) bool {
+	b := &l.budget
+	return b.admits(q.class, another) || q.isApart() && b.lendsFlushPlace() || q.leases == 0 && b.admits(q.class, l.needOf(q))
 }
 
 // waitersFillLimit reports whether leases that wait have all but one of the places that others leave under a limit on q's role or database.
@@ -67,7 +72,7 @@ func (l *Ledger) needOf(q *queue) need {
 		return another
 	case q.finishesPrepared():
 		return rescue
-	case q.prepares() && q.group.served && q.purpose == PrepareAtOnce:
+	case q.group.served && (q.purpose == PrepareAtOnce || q.purpose == readApart):
 		return firstOfLogin
 	case q.prepares() && q.group.served:
 		return firstParse

@@ -16,7 +16,8 @@ type budget struct {
 	evicting  [Classes]int // leases that are still replacing an evicted backend
 	pinned    int
 	lent      int // clients' leases that were given a kept place
-	due       int // those of them that are young, and so will soon give it back themselves
+	apart     int // others, which were given one of the flushes' places
+	due       int // those of the former that are young, and so will soon give it back themselves
 	preparing int // leases for such a Parse
 	stuck     int // replays that have lasted, as of the last sweep
 	logins    int // that have a client without a pin, or are served
@@ -60,6 +61,17 @@ func (b *budget) forFlushes() int {
 	return max(1, min(b.size/12, 4))
 }
 
+// ofFlushes returns how many of their places clients have. One always stays.
+func (b *budget) ofFlushes() int { return min(b.apart, max(0, b.forFlushes()-1)) }
+
+// flushes returns how many leases count against the places that are kept for those.
+func (b *budget) flushes() int { return b.leased[Flush] + b.ofFlushes() }
+
+// lendsFlushPlace reports whether a statement that is set apart may have one.
+func (b *budget) lendsFlushPlace() bool {
+	return b.apart+max(1, b.leased[Flush]) < b.forFlushes() && b.free() >= 0
+}
+
 // spare returns how many places are kept for logins without a lease. The last of several is for a database without one.
 func (b *budget) spare() int {
 	if b.size < sizeForSpare {
@@ -99,7 +111,7 @@ func (b *budget) mayHold(first bool) bool { return b.held() < b.maxHeld(first) }
 // places returns how many backends there may be now. That is the size, unless clients hold more than it leaves them.
 // It then falls to the size as their leases end.
 func (b *budget) places() int {
-	taken := b.clients() - min(b.lent, b.spare()+b.forRescue())
+	taken := b.clients() - b.ofFlushes() - min(b.lent, b.spare()+b.forRescue())
 	if !b.overdraws {
 		return b.size
 	} else if b.held() > b.maxHeld(true) {
@@ -110,11 +122,11 @@ func (b *budget) places() int {
 
 // free returns how many places are neither leased, nor kept for look-ups, flushes and the barrier.
 func (b *budget) free() int {
-	commits := max(b.leased[Flush]+b.leased[Barrier], b.forFlushes())
+	commits := max(b.flushes()+b.leased[Barrier], b.forFlushes())
 	if b.forBarrier() > 0 {
-		commits = max(b.leased[Flush], b.forFlushes()) + 1
+		commits = max(b.flushes(), b.forFlushes()) + 1
 	}
-	return max(b.places(), 1) - max(b.leased[Lookup], b.forLookups()) - commits - b.clients()
+	return max(b.places(), 1) - max(b.leased[Lookup], b.forLookups()) - commits - b.clients() + b.ofFlushes()
 }
 
 // room returns how many of the free places a need may have.
@@ -182,11 +194,11 @@ func (b *budget) admits(c Class, n need) bool {
 	case Barrier: // those who hold all the rest may be waiting for it, but a flush is not
 		return b.leased[c] == 0 && (b.forBarrier() > 0 || b.leased[Flush] == 0 || b.room(firstOfUse) > 0)
 	case Listen: // the sessions that hold all the rest may be waiting for this very listener
-		return b.room(firstOfDatabase)+max(0, b.forFlushes()-one(b.spare() > 0)-b.leased[Flush]) > 0
+		return b.room(firstOfDatabase)+max(0, b.forFlushes()-one(b.spare() > 0)-b.flushes()) > 0
 	case Waiter: // it will only wait, so it gets no spare place
 		return within && b.leased[c] < b.mostBlocked() && b.room(another) > max(promised, owed*one(b.leased[c] > 0))
 	case Flush:
-		if b.leased[c]+b.leased[Barrier]*(1-b.forBarrier()) < b.forFlushes() {
+		if b.flushes()+b.leased[Barrier]*(1-b.forBarrier()) < b.forFlushes() {
 			return true
 		}
 	case Replay: // one that no flush has tried may be waiting for a lock, which the next does not need

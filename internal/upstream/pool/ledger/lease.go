@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 const trustedIdle = 100 * time.Microsecond
 
 func (l *Ledger) ask(r *Request) {
-	q := r.Group.queue(r.use())
-	r.queue, r.arrived = q, l.now
+	q := l.queueFor(r)
+	r.queue, r.arrived = q, cmp.Or(r.Since, l.now)
 	// After the last Turn no request in the window can go on, so this overtakes none that could.
 	if q.requests.Len() == 0 && l.admits(q, l.now) && !q.expectsKeeper(l.now) && !q.expectsHearer(l.now) {
 		if s := l.choose(r); s != nil {
@@ -71,7 +72,7 @@ func (l *Ledger) relieveDialer() {
 // lease gives r a slot that is idle, or that was made ready for it.
 func (l *Ledger) lease(r *Request, s *Slot) {
 	unchecked := s.state == Idle && l.now.Sub(s.since) >= trustedIdle
-	if s.queue, s.client = r.queue, r.Client; r.queue.pins {
+	if s.queue, s.client, s.sort = r.queue, r.Client, r.sort(); r.queue.pins {
 		l.move(s, Pinned)
 	} else {
 		l.move(s, Leased)

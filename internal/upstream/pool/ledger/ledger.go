@@ -31,7 +31,8 @@ type Ledger struct {
 	groups  map[Key]*Group
 	queues  []*queue // those that are not empty
 	window  window
-	pinning []*Request // leases that wait for room for a pin, oldest first
+	pinning []*Request    // leases that wait for room for a pin, oldest first
+	jam     map[sort]bool // as of the last Tick; see findJam
 
 	budget budget
 	crowd  crowd

@@ -134,13 +134,15 @@ func (l *Ledger) planRefused(r *Request, now time.Time) (m move, settled bool) {
 	if s := l.cheapest(r.meetsOtherNames); s != nil && !q.group.Limited() {
 		return move{step: adapt, victim: s}, true
 	}
-	if q.group.Limited() && q.group.Has(func(s *Slot) bool { return s.state == Idle && s.kind == backend.Internal }) {
+	if q.group.Limited() && len(q.group.idle) > 0 && (now.Sub(r.arrived) > stuckAfter || slices.ContainsFunc(q.group.idle, looksUpOnly)) {
 		return move{}, false // that one can make way
 	}
 	return move{step: stay}, q.group.Has(func(s *Slot) bool {
 		return (s.kind != backend.Own && s.Returns() || s.converts()) && (q.starts(s) || q.group.Limited())
 	})
 }
+
+func looksUpOnly(s *Slot) bool { return s.kind == backend.Internal }
 
 // meetsOtherNames reports whether an idle backend of r's login has had a custom setting that r lacks.
 func (r *Request) meetsOtherNames(s *Slot) bool {
@@ -187,7 +189,7 @@ func (l *Ledger) planLimited(r *Request, now time.Time) (m move, settled bool) {
 	spare := func(s *Slot) bool { return g.limits(s) && (s.group.clients.Count() == 0 || !s.IsLast()) }
 	back := func(s *Slot) bool { return s.Returns() || s.converts() }
 	victim := cmp.Or(l.cheapest(own), l.cheapest(spare))
-	if victim == nil && !g.Has(back) {
+	if victim == nil && (!g.Has(back) || now.Sub(r.arrived) > dueWithin) { // its own may be in transactions that never end
 		victim = l.cheapest(shares)
 	}
 	if victim != nil {

@@ -19,6 +19,7 @@ type Request struct {
 	passed        uint8    // how many namesakes have gone before it
 
 	answered bool // or withdrawn
+	kept     bool // its slot has a kept place
 	slot     *Slot
 	err      error
 	Done     chan struct{} // which the ledger only carries
@@ -43,6 +44,11 @@ type Request struct {
 	Lendable bool   // it could do with a backend that lacks its startup parameters; see login.Lending
 	Gentle   bool   // under a connection limit, that takes the place of no client's last backend
 
+	// See apart.go.
+	Shape     Shape     // of its first statement
+	OnlyReads bool      // that is its whole transaction, and can wait for no lock but a table's
+	Since     time.Time // when it first asked, if it has given a kept place back
+
 	// The ledger only carries these too.
 	Secret   backend.Secret // of a Fresh one
 	RoleHash string         // of a Trial: the role's, from before it arrived
@@ -56,6 +62,11 @@ func (r *Request) Answered() bool { return r.answered }
 
 // Answer returns the outcome of a request that is Answered.
 func (r *Request) Answer() (*Slot, error) { return r.slot, r.err }
+
+// OnSufferance reports whether it was granted a kept place, which it must give back sooner than wait for a table's lock.
+func (r *Request) OnSufferance() bool {
+	return r.kept && (r.queue.purpose == PrepareAtOnce || r.queue.isApart())
+}
 
 // Reusable reports whether the ledger is done with a request that is Answered.
 func (r *Request) Reusable() bool { return !r.dialled }
@@ -191,7 +202,7 @@ func (l *Ledger) retry(r *Request) {
 // grant answers r with a slot that is Out.
 func (l *Ledger) grant(r *Request, s *Slot, unchecked bool) {
 	l.dequeue(r)
-	r.answered, r.slot, r.err = true, s, nil
+	r.answered, r.slot, r.err, r.kept = true, s, nil, s.place != common
 	l.actions = append(l.actions, Action{Verb: Grant, Request: r, Slot: s, Unchecked: unchecked})
 }
 

@@ -48,6 +48,15 @@ const (
 	overdue     // over dueWithin
 )
 
+// place is the part of the budget that a slot is charged to.
+type place uint8
+
+const (
+	common    place = iota
+	lent            // it is kept for other logins
+	ofFlushes       // see budget.lendsFlushPlace
+)
+
 // Slot is one backend's place in the budget.
 type Slot struct {
 	Notes
@@ -62,6 +71,7 @@ type Slot struct {
 	warmed   time.Time // when its first lease did
 	cold     bool      // its first lease has not ended
 	client   uint32    // of its current or last lease; see Request
+	sort     sort      // likewise
 	keeper   bool      // it had a look-up's plans when it last came back
 	stopgap  bool      // it was opened in a stall
 	spent    bool      // it serves no further lease, as when its defaults are in doubt
@@ -72,7 +82,7 @@ type Slot struct {
 	age     age
 	queue   *queue // of its current or last lease
 	charged bool   // the budget counts it under the queue's class: from its dial or lease until it is idle or gone
-	lent    bool   // and it was given a kept place
+	place   place  // that it was given then
 
 	dial  dial  // while Dialing
 	wakes State // while Resting: Leased or Pinned
@@ -99,9 +109,6 @@ func (s *Slot) Defaults() *backend.Defaults { return s.defaults }
 func (s *Slot) Dialled() time.Time          { return s.dialled }
 func (s *Slot) Opened() time.Time           { return s.opened }
 func (s *Slot) Spent() bool                 { return s.spent }
-
-// Lent reports whether its lease has a place that is kept for other logins.
-func (s *Slot) Lent() bool { return s.lent }
 
 // Absent reports whether it has left the ledger.
 func (s *Slot) Absent() bool { return s.state == absent }
@@ -141,7 +148,7 @@ func (l *Ledger) move(s *Slot, to State) {
 		s.dial = dial{}
 	}
 	if (from == absent || from == Idle) && to != Closing && to != absent {
-		s.charged, s.lent = true, s.queue.class.ofClients() && l.budget.room(another) <= 0
+		s.charged, s.place = true, l.placeFor(s.queue)
 		l.budget.prepares = l.budget.prepares || s.queue.prepares()
 	}
 	if to != Closing && (!s.Out() || to == Idle) {
@@ -150,14 +157,25 @@ func (l *Ledger) move(s *Slot, to State) {
 	switch s.state = to; to {
 	case absent:
 		l.slots, g.slots = without(l.slots, s), without(g.slots, s)
-		s.charged, s.lent = false, false
+		s.charged, s.place = false, common
 	case Idle:
 		g.idle, g.active = append(g.idle, s), l.now
-		s.charged, s.lent = false, false
+		s.charged, s.place = false, common
 	case Resting:
 		s.wakes = from
 	}
 	l.tally(s, +1)
+}
+
+// placeFor returns that of the next lease of a queue that is admitted.
+func (l *Ledger) placeFor(q *queue) place {
+	switch b := &l.budget; {
+	case q.isApart() && !b.admits(Session, another) && b.lendsFlushPlace():
+		return ofFlushes
+	case q.class.ofClients() && b.room(another) <= 0:
+		return lent
+	}
+	return common
 }
 
 // amend changes something else that tally reads.
@@ -168,7 +186,7 @@ func (l *Ledger) amend(s *Slot, change func()) {
 }
 
 // refund stops counting a slot under its class before it is gone.
-func (l *Ledger) refund(s *Slot) { l.amend(s, func() { s.charged, s.lent = false, false }) }
+func (l *Ledger) refund(s *Slot) { l.amend(s, func() { s.charged, s.place = false, common }) }
 
 // tally adds n times what a slot counts for to each sum that is kept. Nothing else changes those sums.
 func (l *Ledger) tally(s *Slot, n int) {
@@ -180,8 +198,9 @@ func (l *Ledger) tally(s *Slot, n int) {
 	b.leased[q.class] += n
 	b.evicting[q.class] += n * one(dialing && s.dial.victim != nil)
 	b.pinned += n * one(pinned)
-	b.lent += n * one(s.lent)
-	b.due += n * one(s.lent && !q.pins && q.class != Listen && s.age < overdue)
+	b.lent += n * one(s.place == lent)
+	b.apart += n * one(s.place == ofFlushes)
+	b.due += n * one(s.place == lent && !q.pins && q.class != Listen && s.age < overdue)
 	b.preparing += n * one(q.prepares())
 	b.stuck += n * one(q.class == Replay && s.age == overdue)
 	l.crowd.busy += n * one(s.busy())

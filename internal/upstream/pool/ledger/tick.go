@@ -30,6 +30,7 @@ func (l *Ledger) tick() {
 	l.closeUnwanted()
 	l.dropUnused()
 	l.ageLeases()
+	l.setApart()
 	l.crowd.advance(l.now)
 	l.regrow(l.now)
 	l.resize()

@@ -17,6 +17,12 @@ func (l *Ledger) leastTurn() time.Duration {
 	return min(time.Duration(l.limits.Nodes-1)*turnPerNode, longestTurn)
 }
 
+// turnBefore returns how long a backend stays while r waits. All queues must have had theirs well before r's patience ends.
+func (l *Ledger) turnBefore(r *Request, now time.Time) time.Duration {
+	left := l.config.Wait/3 - now.Sub(r.arrived)
+	return max(0, min(l.leastTurn(), left/time.Duration(max(1, len(l.queues)))))
+}
+
 // loginsAreSlow reports whether the server has lately had no processor to spare for one.
 func (l *Ledger) loginsAreSlow(now time.Time) bool {
 	return l.strain.stretch > slowLogin && now.Sub(l.strain.at) < longestPause || now.Before(l.strain.overloadedTill)
@@ -25,7 +31,7 @@ func (l *Ledger) loginsAreSlow(now time.Time) bool {
 // hasHadTurn returns the test of whether a backend may make way for other clients. While logins are slow, all wait for the
 // youngest, or a larger budget would cost the server more of them.
 func (l *Ledger) hasHadTurn(r *Request, now time.Time) func(*Slot) bool {
-	least := l.leastTurn()
+	least := l.turnBefore(r, now)
 	young := func(s *Slot) bool {
 		return s.kind.ServesClients() && (now.Sub(s.opened) < least || s.LogsIn() && now.Sub(s.dialled) < 2*least)
 	}

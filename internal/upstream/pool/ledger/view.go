@@ -64,6 +64,11 @@ func (l *Ledger) ShutOut(now time.Time) bool {
 	return l.full.recent(now) && !l.Has(func(s *Slot) bool { return s.kind != backend.Own && s.conn != nil && s.Works() })
 }
 
+// LacksOwn reports whether the server was last found full, and the node has no backend of its own.
+func (l *Ledger) LacksOwn() bool {
+	return l.full.refusal != nil && !l.Has(func(s *Slot) bool { return s.kind == backend.Own && s.conn != nil && s.Works() })
+}
+
 // Needed reports whether a client that could give up its backend should: another waits, or the pool is paused or too large.
 func (l *Ledger) Needed() bool {
 	return l.gate.Paused() || l.surplus() > 0 || slices.ContainsFunc(l.queues, func(q *queue) bool { return q.kind.ServesClients() })

@@ -1,6 +1,7 @@
-"""One role's clients wait for a locked table, and fill the budget. Only then another role connects, and waits too. A third role's read of a free table gets 53300.
+"""One role's clients wait for a locked table, and fill the budget. Only then another role connects, and waits too. A third role must get to read a free table.
 
 Control: all connect beforehand.
+Found by a model testing the pool.
 """
 
 from rig import CONTROL, Query, expect, main, until

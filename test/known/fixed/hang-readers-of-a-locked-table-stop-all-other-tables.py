@@ -1,13 +1,6 @@
-"""A migration locks one table, and 120 clients read it. Each read takes a backend to wait on, so that the role's reads and transactions on every
-other table get none, and fail with 53300 after 30 s. Directly, on the same server, they go on. So they do if the 120 write to the locked table.
+"""A migration locks one table, and 120 clients read it. The role's read of another table must be answered, as it is directly.
 
-Who meets it: any application at an ALTER TABLE, VACUUM FULL or TRUNCATE of a table that it reads. With three nodes on a default server,
-  20 readers for each node are enough.
 Control: the 120 clients insert into the locked table, in place of reading it.
-Cause: session/acquire.go, needOf: a read always asks as pool.Session, which may take all of a login's places. Blocked rows ask as pool.Waiter,
-  which has half. A convoy even finds that the read waits for a lock (convoy/exchange.go, fail: form.Blocked), and then sends it to the same class.
-Fix to consider: once a table is known to be locked, by a convoy, a flush or a lease that has lasted, have autocommit statements whose proof
-  names it ask as Waiter. Or narrow the promise to merged writes.
 Found by a model testing at the limits.
 """
 

@@ -1,15 +1,7 @@
-"""A role has a CONNECTION LIMIT of 3 and two clients. One has a transaction open. The other's read waits for that transaction, and gets 53300
-after 30 s, although the role's other two backends are idle. They were last used by clients that made a custom setting, and have since left.
+"""A role has a CONNECTION LIMIT of 3. One client has a transaction open, and the two idle backends have had others' custom settings.
+Another client's read must not wait for that transaction.
 
-So one long transaction, or a few under a larger limit, stops the role. If that transaction waits for the other client, as with two connections
-of one thread, both hang.
-
-Who meets it: a role or database with a limit, whose clients differ in custom settings, or in startup parameters where nothing is lent.
 Control: the clients that have left made no custom setting.
-Cause: pool/ledger/plan.go. While the server refuses the login, plan asks planRefused first. Its last line settles on waiting if any backend of the
-  login "Returns", also one that has been in a transaction for long. So planLimited, which would replace an idle backend of the same login,
-  is never reached. When the refusal has aged, the node only dials again, and is refused again.
-Fix to consider: under a limit, do not count on a lease older than stuckAfter, as planScarce does not, and go on to planLimited.
 Found by a model testing at the limits.
 """
 

@@ -1,14 +1,6 @@
-"""120 clients send a few reads each and stop reading, as suspended workers or those behind a stalled link do. Their statements have ended and the
-server shows the backends as idle, but the node keeps one for each client, for up to 15 minutes. Other clients of the role get 53300 after 30 s.
+"""120 clients send a few wide reads each and stop reading, as suspended workers do. Another client's transaction must be answered, as it is directly.
 
-Who meets it: a fleet whose machine or link stalls with replies of over 32 KB on their way. It takes as many such clients as the node has
-  backends for statements: about 20 with three nodes on a default server, and one with a budget of 3 to 5.
 Control: the same clients get as many bytes in replies of 8 KB, which the node holds itself.
-Cause: session/output/wide.go, Stream, and output.go, Pass: a reply over 32 KB is written to the client while the backend is leased, and that write
-  may block for client-stall-timeout. Nothing bounds the share of backends that stalled clients hold, or ends one when others wait,
-  as front/memory does for their memory after 10 s.
-Fix to consider: while others wait for a backend, read the rest of a stalled client's reply into the spool and release the backend, or
-  disconnect the client after seconds. Count such leases against the Waiter class's half.
 Found by a model testing at the limits.
 """
 

@@ -1,13 +1,6 @@
-"""On a full server, once the node has lost its own idle connection, each statement of a client in own-backend takes 40 to 70 s.
-
-The client has its backend, and that has answered at once. The node holds the answer back, also that of SELECT 1, while it waits for a
-connection of its own. Direct clients, and clients that share backends, go on at full speed. It lasts for as long as the server is full.
+"""The server is full, and the node has lost its own connection. A client in own-backend must get its answers, which the node holds until they are durable.
 
 Control: the role is not in own-backend.
-Cause: an owner has no check behind its transactions, so each request goes to `Barrier.Secure` (internal/upstream/barrier/barrier.go).
-Its look waits 10 s for an own backend, and then its commit 30 s, or 60 s behind another's round. Only then does `awaitBarrier` in
-internal/session/commit.go fall back on the client's backend (`SecureBy`), though the pool knows all along that the server is full.
-Shows by chance.
 Found by a model testing own-backend under faults.
 """
 

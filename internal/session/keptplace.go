@@ -1,7 +1,11 @@
 package session
 
 import (
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
@@ -9,7 +13,8 @@ import (
 )
 
 // A thread that waits in PQprepare may also drive the transactions that hold all backends. So a Parse with only a Sync behind it
-// may have a place that is kept for other logins, if it will soon give that back.
+// may have a place that is kept for other logins, if it will soon give that back. So may a statement that is unlike the crowd
+// which has all the rest.
 
 // queueOfParse returns the queue for such a Parse. A literal may run a domain's check, or pin the backend by its time.
 func (s *session) queueOfParse(st *prepared.Statement) pool.Purpose {
@@ -19,12 +24,31 @@ func (s *session) queueOfParse(st *prepared.Statement) pool.Purpose {
 	return pool.PrepareAtOnce
 }
 
-// forfeitsPlace reports whether a Parse must give a kept place back. It then asks for an ordinary one.
-func (s *session) forfeitsPlace(held *pool.Lease, n *need) bool {
-	if n.purpose != pool.PrepareAtOnce || !held.Lent() || !s.parseMayWait(n.first) {
+// shape tells a request's first statement from others, but for its values.
+func (n *need) shape() pool.Shape {
+	if n.first == nil {
+		return 0
+	}
+	return pool.Shape(sqltext.Sketch(n.first.SQL))
+}
+
+// onlyReads reports whether a request is a whole transaction that is not seen to need any lock but its tables'.
+func (s *session) onlyReads(n need, v *plain.Verdict) bool {
+	if !n.lone || !n.runs {
 		return false
 	}
-	n.purpose = pool.Prepare
+	text := s.summaryOf(n.first)
+	return text.Count == 1 && text.Plannable && text.Reads && !text.Writes && !text.HasFor && !v.Kinds.Has(plain.Writes|plain.RunsCode|plain.Locks)
+}
+
+// forfeitsPlace reports whether a request must give a kept place back. It then asks for an ordinary one, and keeps its turn.
+func (s *session) forfeitsPlace(held *pool.Lease, n *need, began time.Time) bool {
+	if !held.OnSufferance() || s.summaryOf(n.first).Count > 1 || s.queueOfParse(n.first) == pool.PrepareAtOnce && !s.parseMayWait(n.first) {
+		return false
+	}
+	if n.since = began; n.purpose == pool.PrepareAtOnce {
+		n.purpose = pool.Prepare
+	}
 	return true
 }
 

@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+)
+
+// statement gives a login a client, and returns a statement of that.
+func (w *world) statement(key Key, shape Shape) *Request {
+	g := w.group(key)
+	clientsOf(g).count++
+	w.step(Recount{g})
+	return &Request{Group: g, Class: Session, Kind: backend.General, Shape: shape}
+}
+
+func (w *world) send(r *Request) *Request {
+	w.waiting = append(w.waiting, r)
+	w.step(Ask{r})
+	return r
+}
+
+// hold lets a Tick pass, in which all ends but the leases.
+func (w *world) hold() {
+	for len(w.dials) > 0 {
+		w.endDial()
+	}
+	for len(w.closing) > 0 {
+		w.endClosing()
+	}
+	w.tick()
+}
+
+// await returns the backend of a request, while no lease ends.
+func (w *world) await(r *Request, what string) *Slot {
+	for !r.Answered() {
+		w.hold()
+	}
+	s, err := r.Answer()
+	if err != nil {
+		w.Fatalf("%s under %+v, beside %+v: %v", what, w.ledger.limits, w.ledger.budget, err)
+	}
+	return s
+}
+
+func (w *world) giveBack(s *Slot) {
+	w.leases = without(w.leases, s)
+	w.step(Release{s})
+}
+
+// A crowd of a few sorts takes all that it can get, and gives back only what its sessions would.
+func TestModelCrowdShutsOutNoOtherWork(t *testing.T) {
+	eachWorld(t, func(w *world) {
+		l, web, size := w.ledger, Key{Database: "shop", User: "web"}, sizeForSpare+w.random.IntN(60)
+		w.step(Resize{Backends: size, Automatic: w.chance(2), Rescues: w.chance(3), Nodes: 1})
+		var crowd []*Request
+		for range 2 * size {
+			r := w.statement(web, Shape(1+w.random.IntN(4)))
+			r.OnlyReads = w.chance(2)
+			crowd = append(crowd, w.send(r))
+		}
+		for range 10 * time.Second / TickInterval {
+			w.hold()
+			for i, r := range crowd {
+				if r.Answered() && r.OnSufferance() {
+					w.giveBack(r.slot)
+					crowd[i] = w.send(&Request{Group: r.Group, Class: Session, Kind: r.Kind, Shape: r.Shape, Since: r.arrived})
+				}
+			}
+		}
+		read := w.statement(web, 5)
+		read.OnlyReads = true
+		w.giveBack(w.await(w.send(read), "a read of another table"))
+		if l.budget.forFlushes() > 1 { // and this one never ends
+			w.await(w.send(w.statement(web, 6)), "a transaction")
+		}
+		w.await(w.send(&Request{Group: read.Group, Class: Flush, Kind: backend.Flushing}), "a flush")
+		w.await(w.send(w.statement(Key{Database: "shop", User: "jobs"}, 1)), "another role")
+		if l.budget.spare() > 1 {
+			w.await(w.send(w.statement(Key{Database: "blog", User: "web"}, 1)), "another database")
+		}
+		if len(l.slots) > size {
+			w.Errorf("%d backends in a budget of %d", len(l.slots), size)
+		}
+		for slices.ContainsFunc(crowd, func(r *Request) bool { return !r.Answered() }) {
+			if w.hold(); w.now.Sub(start) > defaultConfig.Wait+2*TickInterval {
+				w.Fatal("a wait has outlasted its limit")
+			}
+		}
+	})
+}
+
+func TestModelAllLoginsGetATurnHoweverManyNodesThereAre(t *testing.T) {
+	eachWorld(t, func(w *world) {
+		w.step(Resize{Backends: 3 + w.random.IntN(3), Nodes: 2 + w.random.IntN(100)})
+		w.mustServe = true
+		for i := range 20 + w.random.IntN(130) {
+			w.send(w.statement(Key{Database: "shop", User: fmt.Sprint("tenant", i)}, 1))
+		}
+		w.drain()
+	})
+}
+
+func TestIdleBackendMakesWayBesideAnOpenTransactionUnderALimit(t *testing.T) {
+	c := newScene(24)
+	q := c.queue("shop", "web", Session)
+	c.leases(q, 1)
+	unsuited, later := c.idles(q.group.inZone("UTC"), start), start.Add(time.Second)
+	limit := wire.DecodeError([]byte("SFATAL\x00C53300\x00Mlimit\x00R" + backend.RoutineOfRole + "\x00\x00"))
+	q.group.refusal, q.group.retry = &backend.Refusal{Err: limit}, later.Add(time.Second)
+	r := c.asks(q, start)
+	if got, m := c.next(later); got != r || m.victim != unsuited {
+		t.Errorf("got %+v", m)
+	}
+}
