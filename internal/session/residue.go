@@ -31,11 +31,18 @@ func (s *session) suits(ctx context.Context, held *pool.Lease, n need) bool {
 		}
 	}
 	fit, why := b.Fit(&r)
-	if s.lease.Borrowed = fit == residue.Borrow; fit == residue.Serve || fit == residue.Borrow && held.Irreplaceable(ctx) {
+	if s.lease.Borrowed = fit == residue.Borrow; fit == residue.Serve || fit == residue.Borrow && s.makesDo(ctx, held, n) {
 		return true
 	}
 	b.Spoil(why)
 	return false
+}
+
+// makesDo reports whether a request runs beside another client's empty temporary schema, since its backend could not be replaced.
+func (s *session) makesDo(ctx context.Context, held *pool.Lease, n need) bool {
+	full, last := held.WouldLosePlace()
+	s.lease.ForWantOfRoom = full && (last || n.first == nil || !s.resolve(n.first, n.params).Kinds.Has(plain.Temporary))
+	return s.lease.ForWantOfRoom || held.Irreplaceable(ctx)
 }
 
 // areUnchanged takes what residue.Doubts returns. The backend is idle.

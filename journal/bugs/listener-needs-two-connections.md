@@ -20,7 +20,7 @@ A model that read the fix found that it first pinned too many: superusers, to wh
 **Tests:** Those cases, and `hang-listener-under-a-limit-of-one-differs`, which is seeded.
 
 **Also open,** both found by that model and seen too late for an attempt. `hang-listener-pinned-for-a-full-limit-shuts-out-the-next` comes from the second fix: a limit that was full for a moment pins a listener, and the next one's shared backend takes the last place.
-That fix stays, since the old bug ended sessions that had committed. `hang-listeners-on-two-nodes-fill-a-limit-of-two` is older. Left to try for both: a lone `LISTEN` that would take a limit's last place pins too.
+That fix stays, since the old bug ended sessions that had committed. `hang-listeners-on-two-nodes-fill-a-limit-of-two` is older. Left to try for both: a lone `LISTEN` that would take a limit's last place pins too. That has since been done, for [the one](hang-listener-pinned-for-a-full-limit-shuts-out-the-next.md) and most of [the other](hang-listeners-on-two-nodes-that-know-each-other-fill-a-limit-of-two.md).
 
 **One rule in place of those was built, and lost** ([patch](../listeners-pin-under-small-limits.patch)): under any limit below 8 a listener pins, and the wait for the limit's refusal goes. On PostgreSQL 18:
 

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
@@ -63,5 +64,35 @@ func TestClientsThatStopReadingGiveTheirBackendsUpAndLoseNothing(t *testing.T) {
 		send(direct, widths[i%len(widths)])
 		expect(t, "a late reader has all its replies", c.Receive().String() == direct.Receive().String(), true)
 		expect(t, "its next", value(c, "SELECT count(*) FROM t"), "0")
+	}
+}
+
+func TestFullServerCostsANodeNoBackendForATemporarySchema(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, localpg.Options{Settings: map[string]string{"max_connections": "20"}})
+	proxy := harness.StartProxy(t, s.URL, append(patient, "--max-backends", "16")...)
+	app := s.app.Via(proxy.Addr)
+	reporter, other, waiters := app.Dial(t), app.Dial(t), dialMany(t, app, 6)
+	const lock = "BEGIN; SELECT pg_advisory_xact_lock(1)"
+	other.MustQuery(t, lock)
+	for {
+		conn, err := connect(s.app.URL())
+		if err != nil {
+			break
+		}
+		defer conn.Conn().Close()
+	}
+	s.admin.Dial(t) // in a reserved place, so that the node could take back none that it gives up
+	for _, c := range waiters {
+		harness.Must(t, c.Send(harness.Query(lock+"; COMMIT")))
+	}
+	harness.Eventually(t, "the server to refuse the node", func() bool { return dials(t, proxy, "full") > 0 })
+	other.MustQuery(t, "COMMIT")
+	for _, c := range waiters {
+		expect(t, "a waiter has failed", c.Receive().Failed(), false)
+	}
+	for range 10 {
+		reporter.MustQuery(t, "BEGIN; CREATE TEMP TABLE totals (n int) ON COMMIT DROP; COMMIT")
+		other.MustQuery(t, "BEGIN; TABLE t; COMMIT")
 	}
 }

@@ -55,6 +55,7 @@ func (p *Pool) takeCensus(own *backend.Conn) (next time.Duration, err error) {
 func (p *Pool) processes(own *backend.Conn) (slots []*ledger.Slot, pids []uint32) {
 	p.mu.Lock()
 	defer p.unlock()
+	p.node.NoteLack(p.ledger.Lacks(time.Now()))
 	for _, s := range p.ledger.Slots() {
 		if s.Named = s.Named || s.Conn() == own; s.Conn() != nil && p.ledger.Current(s) {
 			slots, pids = append(slots, s), append(pids, s.Conn().PID)

@@ -134,6 +134,13 @@ func (l *Lease) Irreplaceable(ctx context.Context) bool {
 	return true
 }
 
+// WouldLosePlace reports whether the server is so full that no other backend may be had for this one, and whether it is its login's last.
+func (l *Lease) WouldLosePlace() (full, last bool) {
+	l.pool.mu.Lock()
+	defer l.pool.unlock()
+	return l.pool.ledger.WouldLosePlace(time.Now()), l.slot.IsLast()
+}
+
 // LastOfRefused reports whether a backend is the last of a login that the server has refused. Unlike Irreplaceable, it asks nobody.
 func (l *Lease) LastOfRefused() bool {
 	l.pool.mu.Lock()

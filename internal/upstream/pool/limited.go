@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	logins "github.com/pgcarpool/pgcarpool/internal/upstream/login"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 )
 
@@ -18,13 +19,17 @@ func (p *Pool) FewPins(login backend.Login, server ConnectionLimits) bool {
 	return p.ledger.FewPins(ledger.Key{Database: login.Database, User: login.User}, server.Role, server.Database)
 }
 
-// HasOnePlace reports whether a login has a CONNECTION LIMIT of one, and that backend may be pinned.
+// HasOnePlace reports whether a login has a CONNECTION LIMIT of one, or one that fits its clients and has only one place left
+// for this node, and that backend may be pinned.
 func (p *Pool) HasOnePlace(login backend.Login) bool {
 	p.mu.Lock()
 	defer p.unlock()
 	a := p.account(login)
 	role, database := a.ConnectionLimits()
-	return (role == 1 || database == 1) && (a.Group().Pins() > 0 || p.ledger.MayPin(a.Group()))
+	if g := a.Group(); role != 1 && database != 1 {
+		return fitsLimit(a) && p.ledger.LeavesNoPlaceBesideHub(g) && p.ledger.MayPin(g)
+	}
+	return a.Group().Pins() > 0 || p.ledger.MayPin(a.Group())
 }
 
 // FitsLimit reports whether a login has a CONNECTION LIMIT that would admit each of its clients directly, and whether that has lately refused a backend.
@@ -32,9 +37,13 @@ func (p *Pool) FitsLimit(login backend.Login) (fits, reached bool) {
 	p.mu.Lock()
 	defer p.unlock()
 	a := p.account(login)
+	return fitsLimit(a), a.Group().JustLimited(time.Now())
+}
+
+func fitsLimit(a *logins.Account) bool {
 	role, database := a.ConnectionLimits()
 	within := func(limit int) bool { return limit <= 0 || a.Count() <= limit }
-	return max(role, database) > 0 && within(role) && within(database), a.Group().JustLimited(time.Now())
+	return max(role, database) > 0 && within(role) && within(database)
 }
 
 // MostPins returns how many backends of one login may be pinned, in a budget of a size.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/bits"
 	"net/netip"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 )
 
 // Nodes share nothing but the server. Each shows what it holds and claims in the application_name of its Own
@@ -27,6 +29,8 @@ const (
 	nodePrefix = backend.NodePrefix
 	nodeFormat = nodePrefix + "%d %s holds %d claims %d"
 	maxFormat  = " max %d" // follows if the node has a max-backends
+
+	longestName = 63
 )
 
 // Connections is how many the server allows to ordinary roles, and how many it has.
@@ -63,6 +67,7 @@ type census struct {
 type other struct {
 	id, holds, claims int
 	most              int // its max-backends, or 0
+	lacks             ledger.Marks
 	peer              bool
 	address           netip.AddrPort // of a peer, if it shows one
 }
@@ -70,14 +75,15 @@ type other struct {
 // IsNodeName reports whether an application_name shows a node.
 func IsNodeName(name string) bool { return strings.HasPrefix(name, nodePrefix) }
 
-// Overclaims reports whether one of this node's earlier names claims more than it does now. The others would go on leaving it that much.
+// Overclaims reports whether one of this node's earlier names claims more than it does now, or shows a lack that has ended.
+// The others would go on leaving it that much.
 func (n *Node) Overclaims(name string) bool {
 	var shown other
 	var instance string
 	_, _ = fmt.Sscanf(name, nodeFormat, &shown.id, &instance, &shown.holds, &shown.claims) // any other name claims nothing
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return shown.claims > n.claim.shown
+	return shown.claims > n.claim.shown || IsNodeName(name) && readLack(name)&^n.lacks != 0
 }
 
 // others returns the nodes but for one. A node that shows on several backends counts with its highest figures.
@@ -90,7 +96,7 @@ func (c *census) others(self string) map[string]other {
 				instance = "stranger " + instance // who may have copied a node's name
 			}
 			n.holds, n.claims = max(n.holds, nodes[instance].holds), max(n.claims, nodes[instance].claims)
-			n.most = max(n.most, nodes[instance].most)
+			n.most, n.lacks = max(n.most, nodes[instance].most), readLack(shown.Name)|nodes[instance].lacks
 			if n.address = nodes[instance].address; shown.Peer {
 				n.address = readAddress(instance, shown.From)
 			}
@@ -149,10 +155,22 @@ func (n *Node) name(local netip.Addr, holds int) string {
 	if n.self != nil {
 		id, instance = n.self.NodeID(), instance+"@"+spellAddress(n.listen, local)
 	}
+	name := fmt.Sprintf(nodeFormat, id, instance, holds, n.claim.shown)
 	if most := n.given(); most != 0 {
-		return fmt.Sprintf(nodeFormat+maxFormat, id, instance, holds, 0, min(most, MostAutomatic))
+		name = fmt.Sprintf(nodeFormat+maxFormat, id, instance, holds, 0, min(most, MostAutomatic))
 	}
-	return fmt.Sprintf(nodeFormat, id, instance, holds, n.claim.shown)
+	if n.lacks != 0 && len(name) < longestName {
+		name += string(ledger.MarkLetters[bits.TrailingZeros64(uint64(n.lacks))])
+	}
+	return name
+}
+
+// readLack returns what the letter at the end of a name stands for, if it has one.
+func readLack(name string) ledger.Marks {
+	if i := strings.IndexByte(ledger.MarkLetters, name[len(name)-1]); i >= 0 {
+		return 1 << i
+	}
+	return 0
 }
 
 // noteServer takes the generation of the server on which a census was taken.
@@ -168,6 +186,12 @@ func (n *Node) apply(c *census, now time.Time) time.Duration {
 	defer n.mu.Unlock()
 	others := c.others(n.instance)
 	n.rescues, n.serverHasRoom = c.Prepares || c.Standbys && n.given() != 0, room(c.Connections, 0) > 0
+	n.lacked = 0
+	for _, other := range others {
+		if other.peer {
+			n.lacked |= other.lacks
+		}
+	}
 	if n.meet(others) {
 		return 0
 	}

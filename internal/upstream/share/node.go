@@ -39,6 +39,7 @@ type Node struct {
 	left          map[string]time.Time // when each peer was first missed
 	serverHasRoom bool                 // see ledger.Limits
 	rescues       bool
+	lacks, lacked ledger.Marks // by this node, and by its peers
 
 	config  Config
 	claim   claim
@@ -60,7 +61,7 @@ func (n *Node) Limits() ledger.Limits {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return ledger.Limits{
-		Backends: n.ceiling(), Automatic: n.given() == 0, ServerHasRoom: n.serverHasRoom, Rescues: n.rescues, Nodes: n.Nodes(),
+		Backends: n.ceiling(), Automatic: n.given() == 0, ServerHasRoom: n.serverHasRoom, Rescues: n.rescues, Nodes: n.Nodes(), Lacked: n.lacked,
 		Database: n.config.Database, Role: n.config.Role, Parts: n.parts,
 	}
 }
@@ -91,6 +92,13 @@ func (n *Node) change(apply func()) {
 	if apply(); wasGiven && n.given() == 0 {
 		n.claim = claim{before, before}
 	}
+}
+
+// NoteLack takes what the next census is to show.
+func (n *Node) NoteLack(lacks ledger.Marks) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.lacks = lacks
 }
 
 // CountSenders follows the opening or closing of replication connections.

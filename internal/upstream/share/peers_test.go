@@ -5,6 +5,9 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 )
 
 func TestAddressFitsInANodesName(t *testing.T) {
@@ -24,6 +27,26 @@ func TestAddressFitsInANodesName(t *testing.T) {
 		read, err := readCensus([][]string{{fmt.Sprintf(`{"Nodes": [{"Name": %q, "From": %q, "Peer": %v}]}`, name, c.seen, c.peer)}})
 		if got := read.others("B")[instance].address.String(); err != nil || got != c.want || len(name) > 63 {
 			t.Errorf("%v: %q gives %s, and error %v", c, name, got, err)
+		}
+	}
+}
+
+func TestPeersReadWhatANodeLacks(t *testing.T) {
+	for _, given := range []int{0, 24} {
+		for i := range len(ledger.MarkLetters) {
+			n, reader := NewNode(Config{Backends: given}, nil, nil), NewNode(Config{}, nil, nil)
+			n.NoteLack(1 << i)
+			name := n.name(netip.Addr{}, 3)
+			for _, peer := range []bool{true, false} {
+				read, err := readCensus([][]string{{fmt.Sprintf(`{"Nodes": [{"Name": %q, "Peer": %v}]}`, name, peer)}})
+				reader.apply(&read, time.Now())
+				if got := reader.Limits().Lacked; err != nil || peer && (got != 1<<i || read.others("-")[n.instance].most != given) || !peer && got != 0 {
+					t.Fatalf("%q of a peer (%t) gives %b, and error %v", name, peer, got, err)
+				}
+			}
+			if n.NoteLack(0); !n.Overclaims(name) {
+				t.Fatalf("%q may stay on show", name)
+			}
 		}
 	}
 }

@@ -2,8 +2,9 @@
 Through the nodes the two hubs take both places, and every statement of both waits for backend-wait and gets 53300.
 
 Promise: P15. backends.md advises three for each node.
-Cause: a lone LISTEN (canAnswer in internal/session/builtin.go) takes the limit's last place for the hub. pool.HasOnePlace covers only a limit of 1.
+Cause: a lone LISTEN (canAnswer in internal/session/builtin.go) takes the limit's last place for the hub. Its node has not yet counted the other.
 Control: both workers use one node.
+Shows by chance.
 """
 
 from rig import CONTROL, main, same

@@ -106,6 +106,8 @@ func (g *Group) Refusal() *backend.Refusal { return g.refusal }
 // Limited reports whether that is for a connection limit.
 func (g *Group) Limited() bool { return g.refusal != nil && g.refusal.Err.Code == CodeTooMany }
 
+func (g *Group) limitedAsRole() bool { return g.refusal.Routine() == backend.RoutineOfRole }
+
 // JustLimited reports whether such a refusal has come in the last two seconds or so.
 func (g *Group) JustLimited(now time.Time) bool {
 	return g.Limited() && now.Sub(g.retry) < primary.LastBackoff

@@ -31,6 +31,11 @@ func (l *Ledger) planGrowth(r *Request, now time.Time) move {
 	if l.awaitsLender(r, free, now) {
 		return move{step: stay}
 	}
+	if free && q.kind.ServesClients() && l.exceedsPart(q.group, 1) { // another node may need the place
+		if victim := l.cheapest(func(s *Slot) bool { return looksUpOnly(s) && r.mayConvert(s) && !s.witnesses() }); victim != nil {
+			return replace(victim)
+		}
+	}
 	if free && q.kind != backend.Own && len(l.groups)*roomyShare <= l.budget.size {
 		return move{step: open}
 	}
@@ -98,10 +103,11 @@ func (l *Ledger) capsOf(g *Group, kind backend.Kind) caps {
 		}
 		return limit - l.count(func(s *Slot) bool { return s.kind.ServesClients() && counts(s.group.key) })
 	}
+	server := g.serverLimits()
 	return caps{
 		of:       g.key,
-		database: left(l.limits.OfDatabase(g.key.Database), func(k Key) bool { return k.Database == g.key.Database }),
-		role:     left(l.limits.OfRole(g.key.User), func(k Key) bool { return k.User == g.key.User }),
+		database: left(l.ceding(l.limits.OfDatabase(g.key.Database), server[1]), func(k Key) bool { return k.Database == g.key.Database }),
+		role:     left(l.ceding(l.limits.OfRole(g.key.User), server[0]), func(k Key) bool { return k.User == g.key.User }),
 	}
 }
 

@@ -48,20 +48,11 @@ func (l *Ledger) spare(s *Slot, now time.Time) bool {
 		return idle > unusedFor
 	case s.kind == backend.Internal:
 		return idle > unusedFor && !s.IsLast() && !s.standsIn() && !s.keepsForMany()
-	case s.stopgap, l.exceedsShare(s.group): // another node may need the place
+	case s.stopgap, l.exceedsPart(s.group, 0): // another node may need the place
 		return s.hasTwin()
 	default:
 		return idle > l.config.IdleTimeout && s.hasTwin()
 	}
-}
-
-// exceedsShare reports whether this node has more than an equal part of a CONNECTION LIMIT of g's.
-func (l *Ledger) exceedsShare(g *Group) bool {
-	exceeds := func(limit int, of Scope) bool {
-		return l.limits.Nodes > 1 && limit > 0 && l.limits.Nodes*l.count(of.Has) > limit
-	}
-	role, database := g.clients.ConnectionLimits()
-	return exceeds(role, Scope{Role: g.key.User}) || exceeds(database, Scope{Database: g.key.Database})
 }
 
 // OutlastsPause reports whether a backend stays open while paused: the last of clients whose password may have expired,

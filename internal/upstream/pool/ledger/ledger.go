@@ -65,11 +65,12 @@ type Config struct {
 
 // Limits is what the settings, the server, other nodes and the node's other processes leave to a ledger.
 type Limits struct {
-	Backends      int  // the budget, while the server has room
-	Automatic     bool // that is a share of the server, and may fall below what clients hold
-	ServerHasRoom bool // beyond what is left for direct logins
-	Rescues       bool // all clients may come to wait for a prepared transaction, or for a standby that connects through the node
-	Nodes         int  // with this one
+	Backends      int   // the budget, while the server has room
+	Automatic     bool  // that is a share of the server, and may fall below what clients hold
+	ServerHasRoom bool  // beyond what is left for direct logins
+	Rescues       bool  // all clients may come to wait for a prepared transaction, or for a standby that connects through the node
+	Nodes         int   // with this one
+	Lacked        Marks // by the others; see Lacks
 
 	Database, Role int           // backends for clients of any one, or 0 for no limit
 	Parts          map[Scope]int // in place of those, where processes share them; never modified

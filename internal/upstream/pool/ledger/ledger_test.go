@@ -17,22 +17,23 @@ var start = time.Unix(1e9, 0)
 // clients is a login's, as a test has set them.
 type clients struct {
 	count, startups int
+	roleLimit       int
 	atRisk, held    bool
 	asked           int // whether they are at risk
 }
 
-func (c *clients) Count() int                           { return c.count }
-func (c *clients) With(settings.Startup) int            { return c.count }
-func (c *clients) Startups() int                        { return c.startups }
-func (c *clients) Have(*backend.Defaults) bool          { return c.count > 0 }
-func (*clients) Defaults() *backend.Defaults            { return nil }
-func (*clients) ConnectionLimits() (role, database int) { return 0, 0 }
-func (c *clients) HasSecret() bool                      { return false }
-func (c *clients) Checked() bool                        { return false }
-func (c *clients) AtRisk() bool                         { c.asked++; return c.atRisk }
-func (c *clients) MayNeedOne(time.Time) bool            { return false }
-func (c *clients) Held(time.Time) bool                  { return c.held }
-func (*clients) AwaitChange(time.Time) bool             { return false }
+func (c *clients) Count() int                             { return c.count }
+func (c *clients) With(settings.Startup) int              { return c.count }
+func (c *clients) Startups() int                          { return c.startups }
+func (c *clients) Have(*backend.Defaults) bool            { return c.count > 0 }
+func (*clients) Defaults() *backend.Defaults              { return nil }
+func (c *clients) ConnectionLimits() (role, database int) { return c.roleLimit, 0 }
+func (c *clients) HasSecret() bool                        { return false }
+func (c *clients) Checked() bool                          { return false }
+func (c *clients) AtRisk() bool                           { c.asked++; return c.atRisk }
+func (c *clients) MayNeedOne(time.Time) bool              { return false }
+func (c *clients) Held(time.Time) bool                    { return c.held }
+func (*clients) AwaitChange(time.Time) bool               { return false }
 
 func clientsOf(g *Group) *clients { return g.clients.(*clients) }
 

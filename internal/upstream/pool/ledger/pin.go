@@ -104,6 +104,14 @@ func (l *Ledger) FewPins(key Key, role, database int) bool {
 		under(Scope{Role: key.User}, l.limits.OfRole(key.User), role) && under(Scope{Database: key.Database}, l.limits.OfDatabase(key.Database), database)
 }
 
+// LeavesNoPlaceBesideHub reports whether a shared listener could take the last place that a CONNECTION LIMIT has for g's clients on this node.
+func (l *Ledger) LeavesNoPlaceBesideHub(g *Group) bool {
+	limits := g.serverLimits()
+	return slices.ContainsFunc(limits[:], func(limit serverLimit) bool {
+		return limit.most > 0 && (limit.most <= l.limits.Nodes || limit.most-l.pins(limit.of) <= 1)
+	})
+}
+
 func (l *Ledger) pins(of Scope) int {
 	return l.count(func(s *Slot) bool { return s.Pinned() && of.Has(s) })
 }

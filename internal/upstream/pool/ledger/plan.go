@@ -210,7 +210,7 @@ func (g *Group) limits(s *Slot) bool {
 		return true
 	case other.key.Own, other.refusal != nil && !other.Limited(): // it is needed, or cannot be opened again
 		return false
-	case g.refusal.Routine() == backend.RoutineOfRole:
+	case g.limitedAsRole():
 		return other.key.User == g.key.User
 	default:
 		return other.key.Database == g.key.Database

@@ -110,10 +110,42 @@ func TestIdleBackendMakesWayBesideAnOpenTransactionUnderALimit(t *testing.T) {
 	q := c.queue("shop", "web", Session)
 	c.leases(q, 1)
 	unsuited, later := c.idles(q.group.inZone("UTC"), start), start.Add(time.Second)
-	limit := wire.DecodeError([]byte("SFATAL\x00C53300\x00Mlimit\x00R" + backend.RoutineOfRole + "\x00\x00"))
-	q.group.refusal, q.group.retry = &backend.Refusal{Err: limit}, later.Add(time.Second)
+	q.group.refusal, q.group.retry = roleLimited(), later.Add(time.Second)
 	r := c.asks(q, start)
 	if got, m := c.next(later); got != r || m.victim != unsuited {
 		t.Errorf("got %+v", m)
 	}
+}
+
+// A busy node has a role's whole limit, and then hears that another has been refused.
+func TestModelBusyNodeLeavesAnotherItsPartOfALimit(t *testing.T) {
+	eachWorld(t, func(w *world) {
+		key, nodes := Key{Database: "shop", User: "web"}, 2+w.random.IntN(4)
+		limit := nodes + w.random.IntN(12)
+		refused := newScene(24)
+		refused.limits.Nodes = nodes
+		g := refused.group(key)
+		g.refusal, g.retry, clientsOf(g).roleLimit = roleLimited(), start, limit
+
+		w.step(Resize{Backends: 40, Nodes: nodes, Role: limit})
+		clientsOf(w.group(key)).roleLimit = limit
+		for range limit {
+			w.await(w.send(w.statement(key, 1)), "a statement")
+		}
+		w.step(Resize{Backends: 40, Nodes: nodes, Lacked: refused.Lacks(start)})
+		for range 200 {
+			w.send(w.statement(key, 1))
+			if w.hold(); len(w.leases) > 0 {
+				w.endLease()
+			}
+		}
+		w.hold()
+		if has := len(w.ledger.slots); has == 0 || has > limit/nodes {
+			w.Errorf("one of %d nodes keeps %d of %d", nodes, has, limit)
+		}
+	})
+}
+
+func roleLimited() *backend.Refusal {
+	return &backend.Refusal{Err: wire.DecodeError([]byte("SFATAL\x00C53300\x00Mlimit\x00R" + backend.RoutineOfRole + "\x00\x00"))}
 }

@@ -64,6 +64,11 @@ func (l *Ledger) ShutOut(now time.Time) bool {
 	return l.full.recent(now) && !l.Has(func(s *Slot) bool { return s.kind != backend.Own && s.conn != nil && s.Works() })
 }
 
+// WouldLosePlace reports whether another client would probably take that of a backend which is closed.
+func (l *Ledger) WouldLosePlace(now time.Time) bool {
+	return l.full.recent(now) || l.full.refusal != nil && !l.limits.ServerHasRoom
+}
+
 // LacksOwn reports whether the server was last found full, and the node has no backend of its own.
 func (l *Ledger) LacksOwn() bool {
 	return l.full.refusal != nil && !l.Has(func(s *Slot) bool { return s.kind == backend.Own && s.conn != nil && s.Works() })

@@ -1,14 +1,7 @@
-"""While the server is at max_connections, one connected client that uses temporary tables takes all of a node's backends away, and all other clients hang.
+"""The server is at max_connections, and direct clients take each place that comes free. One client of a node uses temporary tables.
+The node must keep its backends, so that a connected client's insert is answered.
 
-Each of its transactions spoils a backend, which the node closes when another client needs it. Direct clients that keep trying to connect take the place. The client's next transaction
-gets another of the node's backends, until none is left. Directly, every client that was connected would go on, that one too.
-
-Who meets it: any "too many connections" incident in which others retry, if some client has temporary tables, unproved code or pg_backend_pid().
-In the record, two of three nodes had lost their main pool after 2 s, and refused 78 merged writes with 53000.
 Control: that client makes no temporary table.
-Cause: the ledger stops evicting once a place is contested (`fullness` in internal/upstream/pool/ledger), but a spoiled backend is still replaced,
-and a request that will spoil one may still take the last.
-Fix to consider: while the server is full, let a client keep the backend that it has spoiled, and keep a pool's last backends from requests that would spoil them.
 Found by a model checking a record of clients under faults.
 """
 

@@ -1,14 +1,7 @@
-"""Under a role's CONNECTION LIMIT of five for each node, one node's link breaks for a moment. Its clients then get no backend again while the other node is busy.
+"""Two nodes share a role's CONNECTION LIMIT of ten. One node's link breaks for a moment, and the other is busy and takes the freed places.
+The first node's client must get a backend again.
 
-The busy node takes the freed places at once, and gives up only those that are spare. So the first node's insert waits for 30 s and gets 53000.
-That lasts for as long as the other node's load does.
-
-Who meets it: several nodes and a role or database with a CONNECTION LIMIT that one node's load can fill, after any cut, terminate, restart or failover.
-With a limit of 15 on three nodes, the record had 206 such refusals in 100 s of short faults.
 Control: the link does not break, so the node keeps the backend that it has.
-Cause: `spare` in internal/upstream/pool/ledger/keep.go applies a node's share of a limit only to backends that have been idle for 3 s.
-A node that the server refuses has no way to make a busy one yield, as it has for max_connections by its claim in the census.
-Fix to consider: treat each limit like the server's own: show in the census who waits for it, and have a node above its share close backends as they come back.
 Found by a model checking a record of clients under faults.
 """
 

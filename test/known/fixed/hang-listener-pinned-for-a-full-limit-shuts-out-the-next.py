@@ -1,11 +1,8 @@
-"""One node, a role with CONNECTION LIMIT 2, two workers. While the first is in a transaction, the second sends LISTEN in one, as psycopg does by default.
-The first commits, and sends a lone LISTEN. From then on each of its statements waits for backend-wait and gets 53300. Directly both fit.
+"""A role has CONNECTION LIMIT 2 and two workers. While the first is in a transaction, the second listens in one, and is pinned.
+The first commits, and sends a lone LISTEN. Both must then get to run statements.
 
-Promise: P15; backends.md, "its clients share the backends that it gets".
-Cause: hubIsShutOut (internal/session/unshared.go) pins the second for as long as it has a channel, though the limit was full only for a moment.
-The first's lone LISTEN then gives the last place to the hub, and the pin is not given up to that.
 Control: the first commits before the second listens.
-Shows by chance.
+Found by a model that read an earlier fix.
 """
 
 from rig import CONTROL, Query, main, same
