@@ -85,7 +85,7 @@ type Doubt struct {
 	OnDisk   bool        // so that only a standby may lack them
 	Applies  bool        // they were to wait until a standby shows them
 	Spared   func() bool // reports that if nothing has committed, they need no wait, whatever rows they have met
-	StandsIn bool        // the caller could use SecureBy, and so should not wait for a full server
+	StandsIn bool        // the caller could use SecureBy, and so should not wait for a server that refuses the node
 	Read     func() bool // if it is set, reports that they have all but surely only read, and need not wait for a standby that is away
 }
 

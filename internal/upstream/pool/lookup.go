@@ -62,7 +62,7 @@ func (p *Pool) WithOwn(ctx context.Context, exchange func(context.Context, *back
 	return p.lookUp(ctx, func() (*Lease, error) { return p.acquireOwn(ctx, Request{}) }, exchange)
 }
 
-// WhileOwnServed returns a context that also ends once the server is full, and the node has no backend of its own.
+// WhileOwnServed returns a context that also ends once the node has no backend of its own, and the server refuses it one.
 func (p *Pool) WhileOwnServed(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	if p.lacksOwn.Load() {

@@ -149,3 +149,20 @@ func TestModelBusyNodeLeavesAnotherItsPartOfALimit(t *testing.T) {
 func roleLimited() *backend.Refusal {
 	return &backend.Refusal{Err: wire.DecodeError([]byte("SFATAL\x00C53300\x00Mlimit\x00R" + backend.RoutineOfRole + "\x00\x00"))}
 }
+
+func TestNodeLacksItsOwnBackendOnlyOnceRefused(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		c := newScene(24)
+		q, refusal := c.group(Key{Own: true}).queue(use{class: Lookup, kind: backend.Own}), &backend.Refusal{Err: wire.Fatalf("28P01", "no")}
+		before := c.LacksOwn()
+		if full {
+			c.full.refusal = refusal
+		} else {
+			q.group.refusal = refusal
+		}
+		refused := c.LacksOwn()
+		if c.leases(q, 1); before || !refused || c.LacksOwn() {
+			t.Errorf("before the refusal: %t, after it: %t, with a backend: %t", before, refused, c.LacksOwn())
+		}
+	}
+}

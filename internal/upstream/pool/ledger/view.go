@@ -69,9 +69,17 @@ func (l *Ledger) WouldLosePlace(now time.Time) bool {
 	return l.full.recent(now) || l.full.refusal != nil && !l.limits.ServerHasRoom
 }
 
-// LacksOwn reports whether the server was last found full, and the node has no backend of its own.
+// LacksOwn reports whether the node has no backend of its own, and the server has last been full or refused that login.
 func (l *Ledger) LacksOwn() bool {
-	return l.full.refusal != nil && !l.Has(func(s *Slot) bool { return s.kind == backend.Own && s.conn != nil && s.Works() })
+	if l.Has(func(s *Slot) bool { return s.kind == backend.Own && s.conn != nil && s.Works() }) {
+		return false
+	}
+	for _, g := range l.groups {
+		if g.key.Own && g.refusal != nil {
+			return true
+		}
+	}
+	return l.full.refusal != nil
 }
 
 // Needed reports whether a client that could give up its backend should: another waits, or the pool is paused or too large.
