@@ -1,5 +1,7 @@
 # Lending a backend to a client with other startup parameters
 
+This is the design as it was until [only merged statements borrowed](borrowing-without-refusals.md). For statements that pass through, it now applies only while the server refuses their login.
+
 ## The problem
 
 A backend served only clients with [its own startup parameters](startup-options.md), since `RESET` returns to those. With more busy sets than backends, each statement that passed through [cost a login](turns.md).
@@ -82,7 +84,6 @@ A domain that comes and goes shows in the backend's count of the checks that it 
 ## What stays
 
 - **40001 when a function changes.** One replacement cannot be told from two, so the lent statements that are then running are refused, unless they are bare. So are those whose backend a large commit in any database has made forget all.
-  The first refusal ends the lending until the functions have been left alone for 10 s.
 - **A cast or a name that comes and goes within one statement,** where the rules above do not apply: a cast of a column's type, a type that is renamed and renamed back, or such a schema under a statement that runs no code.
   If that leads to old code which resets a lent setting *and puts it back*, that code sees the server's value meanwhile. This is reasoned, not seen. The search had covered it, at the price above.
 

@@ -2,8 +2,10 @@ package session
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
@@ -17,8 +19,11 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
-// On a lent backend a reset would give another value than the client's; see environ.Loan. So one is lent only to a request that is a single
-// statement, is known in full, and is proved not to tell the difference. That proof is confirmed before it commits.
+// On a lent backend a reset would give another value than the client's; see environ.Loan. Merged reads use one to spare logins,
+// since a convoy is rolled back, and a read that it cannot confirm runs on its client's own kind.
+//
+// A request that passes through has no such way back. So it borrows only if the server refuses its client's login, which would end the session.
+// It must be a single statement that is known in full, and is proved not to tell the difference. That proof is confirmed before it commits.
 
 // profileLogin returns the login and the settings under which to read the profile of a client with some settings.
 func (s *session) profileLogin(values settings.Set) (backend.Login, settings.Set) {
@@ -31,7 +36,7 @@ func (s *session) profileLogin(values settings.Set) (backend.Login, settings.Set
 
 // mayBorrow reports whether a request can run on a lent backend, as far as the definitions are known.
 func (s *session) mayBorrow(n need) bool {
-	if !n.lone || n.unfit || s.env.Loan == nil || !s.env.Lent && !s.advice.Scarce() && !n.refused || s.env.ResetsName || !s.env.Watched.Counts || s.listener.HasListened() {
+	if !n.lone || n.unfit || s.env.Loan == nil || s.env.ResetsName || !s.env.Watched.Counts || s.listener.HasListened() {
 		return false
 	}
 	text, v := s.summaryOf(n.first), s.resolve(n.first, n.params)
@@ -47,14 +52,21 @@ func (s *session) mayBorrow(n need) bool {
 // isLone reports whether the current request is a whole transaction of one statement, or only prepares one.
 func (s *session) isLone() bool { return s.current.Syncs && !s.current.Continues && s.txn.Between() }
 
-// chooseLoan decides whether the next backend is a lent one. Once the server has refused one kind, the login may have some of the other left.
-func (s *session) chooseLoan(n *need, pins bool) {
-	fits := !pins && s.mayBorrow(*n) && s.catalog.AreFunctionsQuiet(s.aside)
-	lent := fits && (n.refused && !n.refusedLent || !n.refused && s.advice.Lends())
-	if lent != s.env.Lent {
+// chooseLoan decides whether the next backend is a lent one.
+func (s *session) chooseLoan(n need, pins bool) {
+	if lent := n.refused && !pins && s.mayBorrow(n); lent != s.env.Lent {
 		s.setSettings(s.env.SetLent(lent))
 	}
-	n.lendable = fits && !lent && !n.refused
+}
+
+// ridesLent reports whether the client's reads join convoys on lent backends.
+func (s *session) ridesLent() bool {
+	return s.env.Lent || s.env.Loan != nil && s.env.Watched.Counts && s.advice.Lends()
+}
+
+// couldRideLent reports whether that might have spared a request its backend.
+func (s *session) couldRideLent(n need) bool {
+	return s.env.Loan != nil && (n.purpose == pool.Convoy || n.lone && s.rider.Considers(n.first))
 }
 
 // fitsLoan reports whether a text cannot tell a lent backend from its client's own kind, and leaves room to confirm that before it commits.
@@ -101,6 +113,25 @@ func (s *session) vetLent() error {
 	return cmp.Or(err, l.Hear())
 }
 
+// askBesideLent is a catalog.Ask for a client whose login the server refuses. That may have no other backend, so the node's own role then reads.
+func (s *session) askBesideLent(sql string, args ...string) (rows [][]string, err error) {
+	if ready, _ := s.m.pool.Aside(s.client.Login); !ready {
+		ctx, cancel := context.WithTimeout(s.ctx, asideTimeout)
+		defer cancel()
+		err = s.m.pool.WithOwnIn(ctx, s.client.Login.Database, func(ctx context.Context, conn *backend.Conn) (err error) {
+			if !conn.Defaults.SameDatabase(s.client.Login.Defaults) { // the node has left one that is being dropped or renamed
+				return sqlerr.Lent()
+			}
+			rows, err = conn.QueryPreparedBehind(ctx, catalog.Shield(), sql, args...)
+			return err
+		})
+		if err == nil {
+			return rows, nil
+		}
+	}
+	return s.aside()(sql, args...)
+}
+
 func (s *session) objectionToLent() (*wire.Error, error) {
 	l := s.link
 	ask := func(sql string) ([][]string, error) { return l.Ask(relay.Query{SQL: sql, Place: relay.Behind}) }
@@ -109,11 +140,7 @@ func (s *session) objectionToLent() (*wire.Error, error) {
 		return nil, err
 	}
 	verdicts := l.Work.Reach.ToRefresh()
-	patience := s.m.pool.Patience(pool.Lookup)
-	if l.Precious { // there may be no other backend
-		patience = asideTimeout
-	}
-	changed, err := s.catalog.Refresh(s.asideFor(patience), plain.Now(), verdicts)
+	changed, err := s.catalog.Refresh(s.askBesideLent, plain.Now(), verdicts)
 	if s.signals.Cancelled() {
 		return sqlerr.Cancelled(), nil
 	}
@@ -128,7 +155,6 @@ func (s *session) objectionToLent() (*wire.Error, error) {
 		return nil, nil
 	}
 	if rows, err = ask(lease.ChangedMeanwhileSQL(changed && runsCode, l.Witnessed)); len(rows) > 0 {
-		s.catalog.NoteChurn(s.aside())
 		return sqlerr.Lent(), nil
 	} else if err != nil {
 		return nil, err

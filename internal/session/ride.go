@@ -16,8 +16,7 @@ import (
 // mayRide reports whether a request that begins with st may be one of reads, which mean the same in a convoy.
 func (s *session) mayRide(st *prepared.Statement) bool {
 	env := &s.env
-	return s.rider.Considers(st) && s.mayMerge() && !s.listener.HasListened() && env.IdleTimeout == 0 && !env.ExitsOnError() && !env.Watched.Stale() &&
-		(env.Lent || env.Loan == nil || !s.advice.Scarce()) // only a lease shows the pool whether it should lend
+	return s.rider.Considers(st) && s.mayMerge() && !s.listener.HasListened() && env.IdleTimeout == 0 && !env.ExitsOnError() && !env.Watched.Stale()
 }
 
 // legs appends the statements of the current request, of which st is the first.

@@ -50,7 +50,7 @@ func EachVersion(t *testing.T, test func(t *testing.T, pg *Postgres)) {
 	EachInstall(t, func(t *testing.T, install localpg.Install) { test(t, Shared(t, install)) })
 }
 
-// EachUndisturbed is EachVersion on servers of the test's own. A statement on a lent backend is refused if another test's DDL floods that.
+// EachUndisturbed is EachVersion on servers of the test's own. On a shared one, another test's DDL can make each backend forget all definitions.
 func EachUndisturbed(t *testing.T, test func(t *testing.T, pg *Postgres)) {
 	t.Helper()
 	EachInstall(t, func(t *testing.T, install localpg.Install) { test(t, Undisturbed(t, install)) })

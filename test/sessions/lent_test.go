@@ -31,7 +31,7 @@ type tenants struct {
 	clients []pair
 }
 
-// newTenants returns once they borrow backends.
+// newTenants returns once their reads borrow backends.
 func newTenants(t *testing.T, pg *harness.Postgres, args ...string) tenants {
 	s, setup := tenants{stage: stageWith(t, pg, "GRANT ALL ON SCHEMA public TO app", append(args, fewBackends...)...)}, lentSchema
 	zones, styles := []string{"Asia/Tokyo", "america/new_york", "UTC"}, []string{"ISO", "SQL, DMY", "German"}
@@ -47,16 +47,36 @@ func newTenants(t *testing.T, pg *harness.Postgres, args ...string) tenants {
 		db.As(pg.Admin().User, "").Exec(t, "GRANT CREATE ON DATABASE "+db.Database+" TO app")
 		db.Exec(t, setup)
 	}
+	for i := range 4 { // the first sets get backends of their own, of which one may outlast a pause
+		s.proxied.With("options", fmt.Sprint("-c search_path=first", i)).Dial(t)
+	}
 	for _, login := range logins {
 		s.clients = append(s.clients, s.connect(t, login))
 	}
-	harness.Eventually(t, "backends to be lent", func() bool {
-		before := s.lent(t)
-		for _, c := range s.clients {
-			s.both(t, c, harness.Query("SELECT mine()"))
-		}
-		return s.lent(t)-before >= len(s.clients)
+	harness.Eventually(t, "backends to be lent", func() bool { return s.allRide(t) })
+	return s
+}
+
+// allRide has each client read, and reports whether no read has needed a backend of its own kind.
+func (s tenants) allRide(t *testing.T) bool {
+	lent, merged := s.lent(t), s.reads(t, "merged")
+	for _, c := range s.clients {
+		s.both(t, c, harness.Query("SELECT count(*) FROM notes"))
+	}
+	return min(s.lent(t)-lent, s.reads(t, "merged")-merged) >= len(s.clients)
+}
+
+// shutOut leaves the tenants only lent backends, and has the server refuse their logins. All their statements then pass through.
+func (s tenants) shutOut(t *testing.T, pg *harness.Postgres) tenants {
+	admin, console := s.behind.As(pg.Admin().User, ""), s.console(t)
+	harness.Eventually(t, "only lent backends to be left", func() bool {
+		console.MustQuery(t, "PAUSE") // which closes them
+		console.MustQuery(t, "RESUME")
+		return s.allRide(t)
 	})
+	console.MustQuery(t, "DISABLE MERGING")
+	admin.Exec(t, "REVOKE CONNECT ON DATABASE "+admin.Database+" FROM PUBLIC")
+	s.behind = admin.With("options", "-c role=app")
 	return s
 }
 
@@ -127,12 +147,61 @@ func TestLentBackendsAnswerAsDirectOnes(t *testing.T) {
 			s.both(t, c, send("SELECT mine()"))
 		}
 
-		// Neither what they have sent nor the code that they do not call keeps them from borrowing.
-		for _, sql := range lendable {
+		// Neither what they have sent nor the code that they do not call keeps their reads from borrowing.
+		harness.Eventually(t, "a read to borrow", func() bool {
 			before := s.lent(t)
-			if s.both(t, s.clients[0], harness.Query(sql)); s.lent(t) == before && !strings.HasPrefix(sql, "INSERT") { // which may be merged
-				t.Errorf("nothing was lent to %s", sql)
+			s.both(t, s.clients[0], harness.Query("SELECT count(*) FROM t0.notes"))
+			return s.lent(t) > before
+		})
+	})
+}
+
+func TestSingleStatementsBorrowOnceTheirLoginIsRefused(t *testing.T) {
+	t.Parallel()
+	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
+		s := newTenants(t, pg).shutOut(t, pg)
+		for _, sql := range lendable {
+			for _, c := range s.clients[:3] {
+				before := s.lent(t)
+				if s.both(t, c, harness.Query(sql)); s.lent(t) == before {
+					t.Errorf("nothing was lent to %s", sql)
+				}
 			}
+		}
+	})
+}
+
+// Tenants' statements wait for a lock, while code changes or their backends are made to forget all definitions.
+func TestNoChangeOfDefinitionsFailsATenantsStatement(t *testing.T) {
+	t.Parallel()
+	const resets = "CREATE OR REPLACE FUNCTION later() RETURNS text LANGUAGE plpgsql AS 'BEGIN RESET TimeZone; RETURN public.mine(); END'"
+	changes := []string{
+		resets, "CREATE OR REPLACE FUNCTION later() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN public.mine(); END'",
+		"CREATE FUNCTION passing() RETURNS int RETURN 1; DROP FUNCTION passing",
+		"DO $$BEGIN FOR i IN 1..200 LOOP CREATE TEMP TABLE x (a int PRIMARY KEY, b text); DROP TABLE x; END LOOP; END$$",
+	}
+	statements := []string{
+		"SELECT later(), count(*) FROM gate", "SELECT count(*), mine() FROM gate", "SELECT count(*) FROM gate",
+		"INSERT INTO seen SELECT later() FROM gate RETURNING *", "UPDATE gate SET n = n + length(later()) RETURNING later()",
+	}
+	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
+		s, random := newTenants(t, pg), rand.New(rand.NewPCG(3, 4))
+		s.direct.Exec(t, "CREATE TABLE gate AS SELECT 0 AS n")
+		s.behind.Exec(t, "CREATE TABLE gate AS SELECT 0 AS n")
+		gate := s.behind.Dial(t)
+		for n := range len(changes) * len(statements) {
+			c, change := s.clients[random.IntN(len(s.clients))], changes[n%len(changes)]
+			step := harness.Query(statements[n%len(statements)])
+			s.both(t, c, step)
+			gate.MustQuery(t, "BEGIN; LOCK gate")
+			harness.Must(t, c.proxied.Send(step))
+			harness.Eventually(t, "the statement to wait", func() bool {
+				return s.behind.Value(t, "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted AND relation = 'gate'::regclass") == "t"
+			})
+			s.direct.Exec(t, change)
+			s.behind.Exec(t, change)
+			gate.MustQuery(t, "COMMIT")
+			s.same(t, step, c.direct.Do(step), c.proxied.Receive())
 		}
 	})
 }
@@ -157,19 +226,25 @@ func TestNoClientIsPinnedOnALentBackend(t *testing.T) {
 func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
 	t.Parallel()
 	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
-		undone, store := 0, "INSERT INTO seen VALUES (later()) RETURNING *"
+		const store = "INSERT INTO seen VALUES (later()) RETURNING *"
 		for _, try := range []struct {
-			client int
-			steps  []harness.Step
+			client  int
+			shutOut bool
+			steps   []harness.Step
 		}{
-			{0, []harness.Step{harness.Query("BEGIN"), harness.Query("SELECT 2"), harness.Extended(store), harness.Query("COMMIT")}},
-			{0, []harness.Step{harness.Query("SELECT later()")}},
-			{0, []harness.Step{harness.Extended(store)}},
-			{1, []harness.Step{harness.Query("UPDATE notes SET n = n + 1")}},
-			{2, []harness.Step{harness.Query("INSERT INTO notes SELECT 1")}},
+			{0, false, []harness.Step{harness.Query("BEGIN"), harness.Query("SELECT 2"), harness.Extended(store), harness.Query("COMMIT")}},
+			{0, false, []harness.Step{harness.Query("SELECT later()")}},
+			{0, false, []harness.Step{harness.Extended(store)}},
+			{2, false, []harness.Step{harness.Query("INSERT INTO notes SELECT 1")}},
+			{0, true, []harness.Step{harness.Query("SELECT later()")}},
+			{0, true, []harness.Step{harness.Extended(store)}},
+			{1, true, []harness.Step{harness.Query("UPDATE notes SET n = n + 1")}},
 		} {
 			t.Run("", func(t *testing.T) {
-				s := newTenants(t, pg) // one refusal ends the lending
+				s, refusals := newTenants(t, pg), [2]string{}
+				if try.shutOut { // the new code then finds no backend
+					s, refusals = s.shutOut(t, pg), [2]string{"40001", "42501"}
+				}
 				s.behind.Exec(t, "CREATE TRIGGER note AFTER UPDATE ON t1.notes EXECUTE FUNCTION note()",
 					"CREATE CONSTRAINT TRIGGER note AFTER INSERT ON t2.notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()")
 				define := func(body string) {
@@ -182,11 +257,10 @@ func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
 					c.Do(try.steps...)
 				}
 				define("RESET TimeZone; seen := public.mine(); PERFORM set_config('TimeZone', zone, false); RETURN seen;")
-				for again := range 2 {
+				for _, refusal := range refusals {
 					replies := c.Do(try.steps...)
-					undone += len(replies.Lines("ErrorResponse"))
 					wrong := slices.ContainsFunc(replies.Rows(), func(row string) bool { return row != "2" && row != want })
-					if code := replies.Code(); code == "" && wrong || code != "" && (code != "40001" || again > 0) {
+					if code := replies.Code(); code == "" && wrong || code != refusal {
 						t.Errorf("%v, where the settings are %s:\n%v", try.steps, want, replies)
 					}
 				}
@@ -194,9 +268,6 @@ func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
 					t.Errorf("%v has stored %q, where the settings are %s", try.steps, stored, want)
 				}
 			})
-		}
-		if undone == 0 {
-			t.Error("no statement has met the new code on a lent backend")
 		}
 	})
 }
@@ -236,7 +307,10 @@ func TestCodeThatComesAndGoesGivesNoAnswerOnALentBackend(t *testing.T) {
 			{"(SELECT max(at) FROM t0.notes)", "CREATE VIEW other.notes (at) AS SELECT " + peeks, swap, swap},
 		} {
 			t.Run("", func(t *testing.T) {
-				s := newTenants(t, pg) // one refusal ends the lending
+				s, lendable := newTenants(t, pg), !strings.Contains(c.call, "word") // no backend is lent to code that names such a type
+				if lendable {
+					s = s.shutOut(t, pg)
+				}
 				s.behind.Exec(t, "CREATE TABLE gate1 (); CREATE TABLE gate2 (); CREATE TYPE word AS ENUM ('none'); CREATE SCHEMA other",
 					"CREATE FUNCTION wide(numeric) "+harmless, "CREATE OPERATOR @# (RIGHTARG = numeric, FUNCTION = wide)",
 					`CREATE FUNCTION gated(run bool) RETURNS text LANGUAGE plpgsql AS $$DECLARE answer text;
@@ -247,7 +321,6 @@ func TestCodeThatComesAndGoesGivesNoAnswerOnALentBackend(t *testing.T) {
 				for i, gate := range gates {
 					gate.MustQuery(t, fmt.Sprintf("BEGIN; LOCK gate%d", i+1))
 				}
-				lent := s.lent(t)
 				harness.Must(t, client.Send(harness.Query("SELECT gated(true)")))
 				for i, ddl := range []string{c.comes, c.goes} {
 					harness.Eventually(t, "the statement to wait", func() bool {
@@ -256,7 +329,7 @@ func TestCodeThatComesAndGoesGivesNoAnswerOnALentBackend(t *testing.T) {
 					s.behind.Exec(t, ddl)
 					gates[i].MustQuery(t, "COMMIT")
 				}
-				if replies := client.Receive(); replies.Code() != "40001" && (replies.Code() != "" || s.lent(t) != lent) { // which only its own kind may give
+				if replies := client.Receive(); lendable && replies.Code() != "40001" || !lendable && !strings.HasPrefix(strings.Join(replies.Rows(), ""), "Asia/Tokyo") {
 					t.Errorf("%s beside %s:\n%v", c.call, c.comes, replies)
 				}
 			})
@@ -266,7 +339,8 @@ func TestCodeThatComesAndGoesGivesNoAnswerOnALentBackend(t *testing.T) {
 
 func TestLentStatementOutlastsAMigrationOfItsTable(t *testing.T) {
 	t.Parallel()
-	s := newTenants(t, harness.Undisturbed(t, harness.Installs(t)[0]))
+	pg := harness.Undisturbed(t, harness.Installs(t)[0])
+	s := newTenants(t, pg).shutOut(t, pg)
 	client, migration := s.clients[0].proxied, s.behind.Dial(t)
 	const update = "UPDATE notes SET n = n + 1 RETURNING n"
 	client.MustQuery(t, update)
@@ -283,7 +357,8 @@ func TestLentStatementOutlastsAMigrationOfItsTable(t *testing.T) {
 
 func TestBareLentStatementOutlastsAChangeOfFunctions(t *testing.T) {
 	t.Parallel()
-	s := newTenants(t, harness.Undisturbed(t, harness.Installs(t)[0]))
+	pg := harness.Undisturbed(t, harness.Installs(t)[0])
+	s := newTenants(t, pg).shutOut(t, pg)
 	client, migration := s.clients[0].proxied, s.behind.Dial(t)
 	const update = "UPDATE notes SET n = 2 WHERE n = 1"
 	client.MustQuery(t, update)
@@ -302,15 +377,19 @@ func TestBareLentStatementOutlastsAChangeOfFunctions(t *testing.T) {
 // Each first use of a table is followed by a look for lost settings.
 func TestEmptySettingIsNotTakenForAResetOnALentBackend(t *testing.T) {
 	t.Parallel()
-	s := newTenants(t, harness.Undisturbed(t, harness.Installs(t)[0]))
-	s.both(t, s.clients[4], harness.Query("SET app.tenant = ''"), harness.Query("SELECT mine(), count(*) FROM notes"))
-	s.both(t, s.clients[5], harness.Query("SELECT set_config('app.tenant', '', true), count(*) FROM notes"))
-	c := s.connect(t, func(db harness.Target) harness.Target {
+	pg := harness.Undisturbed(t, harness.Installs(t)[0])
+	s := newTenants(t, pg)
+	floats := s.connect(t, func(db harness.Target) harness.Target {
 		return db.With("client_encoding", "UTF8").With("extra_float_digits", "1").With("options", "-c search_path=t6,public -c jit=on")
 	})
-	s.both(t, c, harness.Query("SELECT mine(), count(*) FROM notes"))
-	c = s.connect(t, func(db harness.Target) harness.Target { return db.With("options", "-c app.tenant=acme") })
-	s.both(t, c, harness.Query("SET app.tenant = ''"), harness.Query("SELECT mine(), count(*) FROM t7.notes"))
+	pathless := s.connect(t, func(db harness.Target) harness.Target { return db.With("options", "-c app.tenant=acme") })
+	s.both(t, s.clients[4], harness.Query("SET app.tenant = ''"))
+	s.both(t, pathless, harness.Query("SET app.tenant = ''"))
+	s = s.shutOut(t, pg)
+	s.both(t, s.clients[4], harness.Query("SELECT mine(), count(*), (SELECT count(*) FROM seen) FROM notes"))
+	s.both(t, s.clients[5], harness.Query("SELECT set_config('app.tenant', '', true), count(*), (SELECT count(*) FROM pg_am) FROM notes"))
+	s.both(t, floats, harness.Query("SELECT mine(), count(*) FROM notes"))
+	s.both(t, pathless, harness.Query("SELECT mine(), count(*) FROM t7.notes"))
 }
 
 func TestReadsRideForAClientThatCouldBorrow(t *testing.T) {

@@ -36,8 +36,8 @@ func (c *crowd) enter(from int, now plain.Moment) {
 
 func (c *crowd) leave() { c.count.Add(-1) }
 
-func (c *crowd) isCrowded(from int, now plain.Moment) bool {
-	return from == 0 || now-plain.Moment(c.crowdedAt.Load()) < levelLife
+func (c *crowd) isCrowded(now plain.Moment) bool {
+	return now-plain.Moment(c.crowdedAt.Load()) < levelLife
 }
 
 func (c *crowd) isPacked(now plain.Moment) bool {

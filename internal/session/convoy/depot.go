@@ -47,7 +47,7 @@ type Depot struct {
 type laneKey struct {
 	login             backend.Login
 	settings, parsing settings.Set
-	lent              bool // some of the settings stand for startup parameters
+	lent              bool // its backends get some startup parameters as settings
 }
 
 // NewDepot returns one with no lanes.

@@ -53,7 +53,7 @@ func (all *forms) get(key []byte) *form.Form {
 // recurs notes a key, and reports whether it has lately come before.
 func (all *forms) recurs(key []byte) bool {
 	hash := xxhash.Sum64(key)
-	return all.seen[hash%uint64(len(all.seen))].Swap(uint32(hash>>32)) == uint32(hash>>32) || all.lane.depot.cfg.From == 0
+	return all.seen[hash%uint64(len(all.seen))].Swap(uint32(hash>>32)) == uint32(hash>>32) || all.lane.takesAll()
 }
 
 // put keeps a form, and returns it or its like.

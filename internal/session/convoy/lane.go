@@ -55,13 +55,16 @@ var laneIDs atomic.Uint64
 
 func newLane(d *Depot, key laneKey, c Client) *lane {
 	env := c.Env()
-	q := &lane{depot: d, id: laneIDs.Add(1), key: key, dialect: env.Dialect, timeout: d.cfg.Timeout, newDriver: c.Drivers()}
+	q := &lane{depot: d, id: laneIDs.Add(1), key: key, dialect: env.Dialect, timeout: d.cfg.Timeout, newDriver: c.Drivers(key.lent)}
 	if env.StatementTimeout > 0 {
 		q.timeout = min(q.timeout, env.StatementTimeout)
 	}
 	q.forms.lane = q
 	return q
 }
+
+// takesAll reports whether a read rides even if it is the only one. On a lent backend that spares a login.
+func (q *lane) takesAll() bool { return q.depot.cfg.From == 0 || q.key.lent }
 
 // formOf returns that of a request's statement, or nil. A Query's values are then in key.
 func (q *lane) formOf(req *request.Request, st *prepared.Statement, key *form.Key) *form.Form {

@@ -23,7 +23,6 @@ type Database struct {
 	read       atomic.Int64 // and of the last look-up
 	surprised  atomic.Int64 // and of the last NoteSurprise
 	timedKeys  timedKeys
-	lending    lending
 
 	mu                    sync.Mutex
 	quietFrom, quietUntil plain.Moment // a span in which no relation has changed

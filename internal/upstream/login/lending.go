@@ -7,9 +7,9 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool/ledger"
 )
 
-// Lending says whether a login's clients should use backends that have not logged in with their startup parameters.
-// That spares logins, but costs a round trip for each statement. So it lasts only while the sets of parameters are short of
-// backends. The exported methods need no lock. See journal/lent-backends.md.
+// Lending says whether a login's reads should ride on backends that have not logged in with their clients' startup parameters.
+// That spares logins, but takes a further kind of backend, and a convoy for each read. So it lasts only while the sets of
+// parameters are short of backends. The exported methods need no lock. See journal/lent-backends.md.
 type Lending struct {
 	scarce, cramped atomic.Bool
 	active, used    atomic.Bool
@@ -33,7 +33,7 @@ func (l *Lending) Scarce() bool { return l.scarce.Load() }
 // LendsProfiles reports whether a backend with a new client's parameters may not last until its first statement.
 func (l *Lending) LendsProfiles() bool { return l.Scarce() || l.cramped.Load() }
 
-// Lends reports whether a request should take a lent backend, and notes that it does.
+// Lends reports whether a read should take a lent backend, and notes that it does.
 func (l *Lending) Lends() bool {
 	if !l.active.Load() {
 		return false
@@ -73,7 +73,5 @@ func (a *Account) tendLending(now time.Time) {
 	if l.used.Swap(false) || outnumbered { // among many nodes turns are long, so dialsToLend would come only after seconds of waiting
 		l.until = now.Add(lendsFor)
 	}
-	if l.active.Store(l.Scarce() && now.Before(l.until)); l.active.Load() {
-		a.all.effects.Step(ledger.Divert{Group: a.group})
-	}
+	l.active.Store(l.Scarce() && now.Before(l.until))
 }

@@ -70,7 +70,7 @@ func (w Watch) Excludes(ctx context.Context, conn *backend.Conn, earlier *Leftov
 
 // Scans of the catalog by bitmap add nothing to readCounts.rows, and count the entries of dead rows too.
 const (
-	byBitmap = backend.Alike + `SET LOCAL exit_on_error = off; SET LOCAL jit = off;
+	byBitmap = backend.Alike + `SET LOCAL exit_on_error = off;
 SET LOCAL enable_seqscan = off; SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = on; `
 	ownRows  = "FROM pg_db_role_setting WHERE setdatabase IN (0, '$database') AND setrole IN (0, '$role')"
 	itsIndex = "'pg_db_role_setting_databaseid_rol_index'::regclass"

@@ -78,12 +78,20 @@ func (p *Pool) WhileOwnServed(ctx context.Context) (context.Context, context.Can
 	return ctx, func() { watch.Stop(); cancel() }
 }
 
-// withOwnElsewhere is WithOwn on a new backend in another database, which is closed at once.
+// withOwnElsewhere is WithOwn in another database.
 func (p *Pool) withOwnElsewhere(exchange func(context.Context, *backend.Conn) error) error {
+	return p.WithOwnIn(p.ctx, p.upstream.OtherDatabase(), exchange)
+}
+
+// WithOwnIn is WithOwn in any database. In another than the URL's it takes a new backend, which is closed at once.
+func (p *Pool) WithOwnIn(ctx context.Context, database string, exchange func(context.Context, *backend.Conn) error) error {
 	own := p.Own()
-	own.Database = p.upstream.OtherDatabase()
-	acquire := func() (*Lease, error) { return p.try(p.ctx, own, ledger.Request{Kind: backend.Own}) }
-	return p.lookUp(p.ctx, acquire, func(ctx context.Context, conn *backend.Conn) error {
+	if own.Database == database {
+		return p.WithOwn(ctx, exchange)
+	}
+	own.Database = database
+	acquire := func() (*Lease, error) { return p.try(ctx, own, ledger.Request{Kind: backend.Own}) }
+	return p.lookUp(ctx, acquire, func(ctx context.Context, conn *backend.Conn) error {
 		defer conn.Quit()
 		return exchange(ctx, conn)
 	})

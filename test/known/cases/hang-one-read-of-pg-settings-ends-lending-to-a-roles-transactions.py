@@ -1,6 +1,6 @@
 """Sixty tenants give their search_path at login, and take turns at short transactions on twelve backends. The node logs in for most of them.
 
-Only single statements borrow backends, so this needs no read of pg_settings, which was its first trigger.
+Only merged statements borrow backends, so this needs no read of pg_settings, which was its first trigger.
 Control: the tenants make that setting by SET.
 Found by a model trying suspected losses.
 """

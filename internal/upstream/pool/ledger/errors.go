@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -11,9 +10,6 @@ import (
 
 // CodeTooMany is the SQLSTATE of each limit on connections, the server's and the node's.
 const CodeTooMany = "53300"
-
-// ErrDiverted tells a request to ask for a lent backend instead.
-var ErrDiverted = errors.New("backends are now lent")
 
 var errOvertaken = wire.Fatalf("57P03", "the database has been replaced or restored since this login began; connect again")
 

@@ -4,7 +4,6 @@ package ledger
 type line struct {
 	first, last *Request
 	length      int
-	lendable    int // of those
 }
 
 func (l *line) Len() int { return l.length }
@@ -29,7 +28,7 @@ func (l *line) insert(r *Request) {
 	} else {
 		r.behind.ahead = r
 	}
-	l.length, l.lendable = l.length+1, l.lendable+one(r.Lendable)
+	l.length++
 }
 
 func (l *line) remove(r *Request) {
@@ -44,5 +43,5 @@ func (l *line) remove(r *Request) {
 		r.behind.ahead = r.ahead
 	}
 	r.ahead, r.behind, r.queued = nil, nil, false
-	l.length, l.lendable = l.length-1, l.lendable-one(r.Lendable)
+	l.length--
 }

@@ -224,18 +224,6 @@ func (l *Ledger) refuseQueued(reason func(*queue) error) {
 	}
 }
 
-func (l *Ledger) divert(g *Group) {
-	for _, q := range slices.Backward(l.queues) {
-		for r := q.head(); q.group == g && q.requests.lendable > 0; {
-			next := r.behind
-			if r.Lendable {
-				l.refuse(r, ErrDiverted, Uncounted)
-			}
-			r = next
-		}
-	}
-}
-
 // without removes an element that the list holds.
 func without[T comparable](list []T, element T) []T {
 	i := slices.Index(list, element)

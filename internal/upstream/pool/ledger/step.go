@@ -109,11 +109,6 @@ type (
 	Enrol struct{ *Group }
 	// Recount follows the coming or going of a client.
 	Recount struct{ *Group }
-	// Divert refuses its requests that are Lendable, with ErrDiverted.
-	Divert struct {
-		is
-		Group *Group
-	}
 	// Stamped says that a login's stamp was asked for at a time, on a backend of the group.
 	Stamped struct {
 		is
@@ -228,8 +223,6 @@ func (l *Ledger) Step(e Event, now time.Time) []Action {
 	case Recount:
 		e.active = now
 		l.recount(e.Group)
-	case Divert:
-		l.divert(e.Group)
 	case Stamped:
 		if e.At.After(e.Group.stamped) {
 			e.Group.stamped = e.At

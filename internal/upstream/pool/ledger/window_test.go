@@ -71,19 +71,22 @@ func TestQueuesThatMustWaitAskNothingOfIdleBackends(t *testing.T) {
 	}
 }
 
-func TestLineKeepsItsOrderAndCountsThoseToDivert(t *testing.T) {
+func TestLineKeepsItsOrder(t *testing.T) {
 	c, random := newScene(1), rand.New(rand.NewPCG(1, 0))
 	q := c.queue("shop", "web", Session)
 	var staying []*Request
 	for _, at := range random.Perm(1000) {
-		r := &Request{queue: q, arrived: start.Add(time.Duration(at)), Lendable: at%3 == 0}
-		if c.enqueue(r); !r.Lendable {
-			staying = append(staying, r)
+		r := &Request{queue: q, arrived: start.Add(time.Duration(at))}
+		c.enqueue(r)
+		staying = append(staying, r)
+	}
+	staying = slices.DeleteFunc(staying, func(r *Request) bool {
+		leaves := r.arrived.Sub(start)%3 == 0
+		if leaves {
+			c.dequeue(r)
 		}
-	}
-	if diverted := len(c.Step(Divert{Group: q.group}, start)); diverted != 1000-len(staying) || q.requests.lendable != 0 {
-		t.Fatalf("%d were diverted, and %d are left to be", diverted, q.requests.lendable)
-	}
+		return leaves
+	})
 	slices.SortFunc(staying, func(a, b *Request) int { return a.arrived.Compare(b.arrived) })
 	for _, r := range staying {
 		if q.head() != r {

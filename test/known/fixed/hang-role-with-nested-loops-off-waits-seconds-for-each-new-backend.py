@@ -1,15 +1,7 @@
 """A reporting role has `ALTER ROLE .. SET enable_nestloop = off`, a common piece of tuning, on a server with JIT, which is Debian's default.
-Twelve of its clients connect and run one short transaction each. Directly that takes milliseconds. Through the node it takes many seconds:
-each backend that the node opens for the role, and each check of a login, burns about a second of the server's CPU in compiling the node's own query.
-On three busy cores, a client got 53300 after 30 s.
-That comes again after each restart, after each replaced backend, and whenever the pool has been empty for 3 s. `enable_sort = off` does the same.
+Each backend that the node opens for the role, and each check of a login, burns about a second of the server's CPU in compiling the node's own query.
 
-Who meets it: default settings, PostgreSQL 15 to 17 built with LLVM, and such a default for a role or a database.
 Control: the role has `enable_hashagg = off`, which the node's query does not need.
-Cause: inspectSQL in internal/upstream/backend/inspect.go runs under the login's own defaults, and `neutral` does not turn jit off, as the check, the
-look-ups and the flushes do. The query needs a nested loop and a sort, so it gets disable_cost, which is far above jit_optimize_above_cost.
-Fix to consider: SET LOCAL jit = off in `neutral`.
-Shows by chance.
 Found by a model testing clients and connectors.
 """
 
@@ -50,7 +42,7 @@ def case(site):
     proxied, errors = burst(site.proxy(server))
     compiled, spent = server.sql(COMPILED)[0]
     times = f"direct {direct:.1f} s, through the proxy {proxied:.1f} s, with errors {errors}"
-    expect(not errors and (compiled == "0" or proxied < direct + 1), f"{times}; the server has compiled {compiled} of the node's own queries, in {spent} ms")
+    expect(not errors and compiled == "0", f"{times}; the server has compiled {compiled} of the node's own queries, in {spent} ms")
     return times
 
 

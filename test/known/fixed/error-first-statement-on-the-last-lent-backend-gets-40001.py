@@ -1,7 +1,6 @@
 """Clients have more different startup options than half the budget. After a change of password, the first read of a table on the last lent backend gets 40001.
 
 Control: the password is not changed.
-Cause: objectionToLent needs a second backend to confirm the definitions, and the old password opens none.
 Found by a model tracing a failed test.
 """
 
