@@ -29,6 +29,7 @@ type bracket struct {
 	from  bool // it is in a FROM clause, or one like it
 	cast  bool // its AS is followed by a type
 	parts bool // its FROM may be followed by an expression
+	masks bool // it has the arguments of NULLIF or COALESCE
 }
 
 // reader passes over a query or expression once. It does not parse: it tells each name's position from its neighbours.
@@ -48,6 +49,7 @@ type reader struct {
 	lookupsAt  []int // see noteLookups
 	keyed      bool  // the last name is at one of those
 	equated    bool  // the last name follows one of the equalities
+	leadsMask  bool  // the last name comes first in a bracket that masks
 	holeFields bool  // a field's name is a hole
 }
 
@@ -141,7 +143,7 @@ func (r *reader) punctuation(text string) position {
 		}
 		cast := r.previous == "cast" || r.previous == "treat" || r.previous == "xmlserialize"
 		parts := slices.Contains([]string{"extract", "overlay", "substring", "trim"}, r.previous)
-		r.brackets = append(r.brackets, bracket{from: r.level().from, cast: cast, parts: parts})
+		r.brackets = append(r.brackets, bracket{from: r.level().from, cast: cast, parts: parts, masks: r.previous == "nullif" || r.previous == "coalesce"})
 		fallthrough
 	case ",":
 		if r.level().from {
@@ -245,6 +247,7 @@ func (r *reader) into() use {
 func (r *reader) name(word string) {
 	at, writing, previous := r.at, r.writing, r.previous
 	r.keyed, r.equated = slices.Contains(r.lookupsAt, r.c.tok.Start), previous == "="
+	r.leadsMask = previous == "(" && r.level().masks
 	parts := r.c.takeName()
 	if len(parts) > 1 || at == afterValue {
 		word = ""
@@ -354,6 +357,8 @@ func (r *reader) resolve(parts []string, at position, hole, assigned, written bo
 		args := r.arguments(parts[len(parts)-1])
 		if parts[len(parts)-1] == "pg_backend_pid" && r.isCompared() {
 			args = []argument{{name: comparedName, value: unknown}}
+		} else if parts[len(parts)-1] == "current_setting" && len(args) > 0 && r.isMasked() {
+			args[0].masked = true
 		}
 		r.call(keyOf(parts), args)
 	} else if u.has(read) && (at == inFrom || at == inList) {

@@ -84,15 +84,22 @@ func (s *session) provedInItsSchemas(row []string) bool {
 	return proved
 }
 
-// refusesGained fails a statement that may store what it reads of a custom setting which the client's role has gained since its login.
-func (s *session) refusesGained(v *plain.Verdict) bool {
+// gainedBy returns a custom setting that the client's role has gained since its login, and that a statement would read as empty. Or else "".
+func (s *session) gainedBy(v *plain.Verdict) string {
 	r := &s.link.Work.Reach
 	for _, name := range s.link.Conn.Defaults.Gained(s.client.Login.Defaults) {
-		made := s.env.Knows(name) || slices.Contains(slices.Concat(r.Settings, r.Locals, v.Settings, v.Locals), name)
-		if !made && v.Kinds.Has(plain.Writes) && v.MayRead(name) {
-			s.link.Fail(pool.NewDefault(name))
-			return true
+		if v.MayTell(name) && !s.env.Knows(name) && !slices.Contains(slices.Concat(r.Settings, r.Locals, v.Settings, v.Locals), name) {
+			return name
 		}
 	}
-	return false
+	return ""
+}
+
+// refusesGained fails such a statement.
+func (s *session) refusesGained(v *plain.Verdict) bool {
+	name := s.gainedBy(v)
+	if name != "" {
+		s.link.Fail(pool.NewDefault(name))
+	}
+	return name != ""
 }

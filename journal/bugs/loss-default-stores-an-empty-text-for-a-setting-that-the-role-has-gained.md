@@ -6,6 +6,6 @@ Case: `loss-default-stores-an-empty-text-for-a-setting-that-the-role-has-gained`
 
 **Cause.** Its backend logged in with the new default, and no backend can forget a custom name.
 
-**Fix.** A write that may read that very name, which its client has not set, gets 55000. Merged rows that read any custom setting run alone there, so that their sessions decide. A read still gets '': see [roles by OID](../roles-by-oid.md#a-default-that-a-role-gains).
+**Fix.** A write that may read that very name, which its client has not set, gets 55000. Merged rows that read any custom setting run alone there, so that their sessions decide. So [does a read](wrong-read-gets-an-empty-text-for-a-setting-that-the-role-has-gained.md): see [roles by OID](../roles-by-oid.md#a-default-that-a-role-gains).
 
 **Test.** The case.

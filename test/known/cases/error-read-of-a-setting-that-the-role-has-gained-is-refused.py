@@ -1,4 +1,4 @@
-"""A client is connected when its role gains a default for a custom setting. It reads that as '', and directly as NULL.
+"""A client is connected when its role gains a default for a custom setting. Its read of that gets 55000, and directly NULL.
 
 Control: the role gains another setting.
 """
@@ -10,7 +10,7 @@ def play(server, endpoint, role):
     server.sql(f"CREATE ROLE {role} LOGIN")
     crowd = [endpoint.wire(user=role) for _ in range(6)]
     server.sql(f"ALTER ROLE {role} SET app.{'other' if CONTROL else 'tenant'} = 'acme'")
-    return {client.must("BEGIN; SELECT current_setting('app.tenant', true)")[0] for client in crowd}
+    return [client.query("BEGIN; SELECT current_setting('app.tenant', true)").gist for client in crowd]
 
 
 def case(site):

@@ -1,0 +1,72 @@
+package plain
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+)
+
+// A backend never forgets a custom setting's name, and then reads it as empty where a new one has none. These two spellings cannot tell:
+//
+//	NULLIF(current_setting(name, true), '')
+//	COALESCE(current_setting(name, true), '')
+
+// MayTell reports whether the statement may tell that a custom setting is empty, and not missing. A name that is computed beside
+// pg_settings is taken for one of those, which has no custom ones.
+func (v *Verdict) MayTell(name string) bool {
+	return v.Kinds.Has(Unseen) || v.Kinds&unseenWork == unseenWork || slices.Contains(v.Tells, name) ||
+		slices.Contains(v.Tells, Unknown) && (v.Kinds.Has(Writes) || !v.Kinds.Has(ShowsOrigins))
+}
+
+// readSetting follows a call of current_setting.
+func (w *walk) readSetting(args []argument) {
+	names, masked := unknown.alts, false
+	if len(args) > 0 {
+		names = w.valueOf(args[0]).scalar().alts
+	}
+	if len(args) == 2 && args[0].masked {
+		missingOK, _ := w.valueOf(args[1]).constant()
+		masked = missingOK == "true"
+	}
+	for _, name := range names {
+		w.readsSetting(name, masked)
+	}
+}
+
+// readsSetting notes a name, unless it is a built-in setting's.
+func (s *State) readsSetting(name string, masked bool) {
+	if hasHole(name) {
+		name = Unknown
+	} else if name = strings.ToLower(name); !strings.Contains(name, ".") {
+		return
+	}
+	s.Kinds |= ShowsCustom
+	if include(&s.Reads, name); !masked {
+		include(&s.Tells, name)
+	}
+}
+
+// isMasked reports whether a call is the first of two arguments of NULLIF or COALESCE, and the second is empty. The cursor is at its bracket.
+func (r *reader) isMasked() bool {
+	c := r.c
+	if !r.leadsMask {
+		return false
+	} else if _, closed := c.takeBrackets("(", ")"); !closed || !c.take(",") || c.tok.Kind != sqltext.String || !r.literal(&c).equal(texts("")) {
+		return false
+	}
+	c.advance()
+	c.take("::", "text")
+	return c.is(")")
+}
+
+// noteMask is isMasked for a node's first argument.
+func (t *treeReader) noteMask(n *catalog.Node) {
+	if n.Word != "NULLIFEXPR" && n.Word != "COALESCEEXPR" {
+		return
+	}
+	if args := n.Get("args").Items; len(args) == 2 && treeValue(args[1]).equal(texts("")) {
+		t.masked[args[0]] = true
+	}
+}
