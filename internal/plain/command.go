@@ -36,7 +36,7 @@ func (s *scanner) command(c cursor) {
 		}
 	case "show":
 		s.Kinds |= varies | resumes | ShowsCustom
-		s.readsSetting(settingName(&rest), false)
+		include(&s.Tells, customName(settingName(&rest))...)
 	case "fetch", "move":
 		s.Kinds |= varies | resumes
 	case "notify":

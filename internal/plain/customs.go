@@ -31,21 +31,25 @@ func (w *walk) readSetting(args []argument) {
 		masked = missingOK == "true"
 	}
 	for _, name := range names {
-		w.readsSetting(name, masked)
+		custom := customName(name)
+		if include(&w.Reads, custom...); len(custom) > 0 {
+			w.Kinds |= ShowsCustom
+		}
+		if !masked {
+			include(&w.Tells, custom...)
+		}
 	}
 }
 
-// readsSetting notes a name, unless it is a built-in setting's.
-func (s *State) readsSetting(name string, masked bool) {
-	if hasHole(name) {
-		name = Unknown
-	} else if name = strings.ToLower(name); !strings.Contains(name, ".") {
-		return
+// customName returns a setting's name as Reads has it, or nothing for a built-in one.
+func customName(name string) []string {
+	switch {
+	case hasHole(name):
+		return []string{Unknown}
+	case strings.Contains(name, "."):
+		return []string{strings.ToLower(name)}
 	}
-	s.Kinds |= ShowsCustom
-	if include(&s.Reads, name); !masked {
-		include(&s.Tells, name)
-	}
+	return nil
 }
 
 // isMasked reports whether a call is the first of two arguments of NULLIF or COALESCE, and the second is empty. The cursor is at its bracket.

@@ -226,7 +226,7 @@ func TestNoClientIsPinnedOnALentBackend(t *testing.T) {
 func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
 	t.Parallel()
 	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
-		const store = "INSERT INTO seen VALUES (later()) RETURNING *"
+		undone, store := 0, "INSERT INTO seen VALUES (later()) RETURNING *"
 		for _, try := range []struct {
 			client  int
 			shutOut bool
@@ -241,9 +241,9 @@ func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
 			{1, true, []harness.Step{harness.Query("UPDATE notes SET n = n + 1")}},
 		} {
 			t.Run("", func(t *testing.T) {
-				s, refusals := newTenants(t, pg), [2]string{}
-				if try.shutOut { // the new code then finds no backend
-					s, refusals = s.shutOut(t, pg), [2]string{"40001", "42501"}
+				s := newTenants(t, pg)
+				if try.shutOut {
+					s = s.shutOut(t, pg)
 				}
 				s.behind.Exec(t, "CREATE TRIGGER note AFTER UPDATE ON t1.notes EXECUTE FUNCTION note()",
 					"CREATE CONSTRAINT TRIGGER note AFTER INSERT ON t2.notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION note()")
@@ -257,10 +257,14 @@ func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
 					c.Do(try.steps...)
 				}
 				define("RESET TimeZone; seen := public.mine(); PERFORM set_config('TimeZone', zone, false); RETURN seen;")
-				for _, refusal := range refusals {
+				for again := range 2 {
 					replies := c.Do(try.steps...)
+					if try.shutOut && replies.Code() == "42501" { // the node knows of the new code, for which it has no backend
+						break
+					}
+					undone += len(replies.Lines("ErrorResponse"))
 					wrong := slices.ContainsFunc(replies.Rows(), func(row string) bool { return row != "2" && row != want })
-					if code := replies.Code(); code == "" && wrong || code != refusal {
+					if code := replies.Code(); code == "" && wrong || code != "" && (code != "40001" || again > 0 || !try.shutOut) {
 						t.Errorf("%v, where the settings are %s:\n%v", try.steps, want, replies)
 					}
 				}
@@ -268,6 +272,9 @@ func TestCodeThatComesToResetStoresNothingOnALentBackend(t *testing.T) {
 					t.Errorf("%v has stored %q, where the settings are %s", try.steps, stored, want)
 				}
 			})
+		}
+		if undone == 0 {
+			t.Error("no statement has met the new code on a lent backend")
 		}
 	})
 }
