@@ -50,7 +50,7 @@ func (r Report) lacks(c Commit) bool {
 		return end.XID < c.Horizon || c.LSN == 0 && c.Horizon != 0 && r.Outcomes.of(c.Horizon-1) == aborted // no crash loses a flush's
 	case c.Horizon == 0: // its position may never have reached the primary's own disk
 		return r.Timeline > c.Timeline && end.LSN < c.LSN
-	case c.LSN != 0 && end.LSN >= c.LSN && (r.Timeline <= c.Timeline+1 || c.Timeline == 0): // or it has left another's history there
+	case c.LSN != 0 && max(end.LSN, r.Fragment) >= c.LSN && (r.Timeline <= c.Timeline+1 || c.Timeline == 0): // or it has left another's history there
 		return false
 	case end.LSN <= c.After, c.Whole && end.LSN < c.LSN:
 		return true

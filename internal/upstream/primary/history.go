@@ -307,10 +307,16 @@ func (u *Upstream) takeReading(r reading) {
 		r.commit.Whole = r.commit.Whole && !r.awaits // or the log has commits that still wait
 		p.Seen = h.place(r.commit, p.Seen)
 	}
-	// A commit counts unless it is known to have skipped the wait for a synchronous standby, as those of autovacuum do.
-	skipped := r.awaits && h.awaits && r.senders.pids == h.senders.pids && r.senders.lack(p.Seen)
-	if !u.still.Load() && !skipped {
+	// A commit counts unless it is known to have skipped the wait for a synchronous standby, as those of autovacuum and of
+	// unlogged tables do. All that have waited lie within what some standby has.
+	switch reach, known := r.senders.reach(); {
+	case u.still.Load():
+	case !known || !r.awaits || !h.awaits || r.senders.pids != h.senders.pids:
 		p.Confirmed = p.Seen
+	case reach > p.Seen.After:
+		reach = max(reach, p.Confirmed.LSN)
+		p.Confirmed = p.Seen
+		p.Confirmed.LSN = min(reach, p.Seen.LSN)
 	}
 	h.pass(r.milestone)
 	p.Alive, h.received, h.senders, h.awaits = r.began, nil, r.senders, r.awaits

@@ -162,9 +162,11 @@ func (f *failover) check() {
 	}
 	f.promised = max(f.promised, f.relied)
 	f.node.takeReading(r)
-	if !f.awaits || !f.slots || f.log[:slices.Max(f.received[:])].end() > f.node.memory.Seen.After { // or the slots show that no standby has any of the last commits
-		f.needed = max(f.needed, f.visible)
+	shown := f.visible
+	if f.awaits && f.slots { // they show that any commit past this has waited for no standby
+		shown = min(shown, slices.Max(f.received[:]))
 	}
+	f.needed = max(f.needed, shown)
 }
 
 func (f *failover) standby(i int, received, applied modelLog) Report {

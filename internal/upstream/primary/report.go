@@ -68,6 +68,7 @@ type Report struct {
 
 	// The rest is of a Writable one.
 	Resumed   Resumption
+	Fragment  uint64             // the end of a record past that, of which only the start had arrived; or 0
 	Recalled  map[uint64]outcome // of the commits that the node has seen, where Outcomes do not reach
 	Descends  bool               // it has been promoted, and is known to continue the primary's history
 	Stuck     bool               // it can confirm nothing, for want of a synchronous standby

@@ -44,6 +44,9 @@ func (r *roll) close() {
 // call asks the hosts that have not been asked, and then all but the candidate again, if Choose wants that.
 func (r *roll) call(ctx context.Context) {
 	r.ask(ctx, func(a answer) bool { return a.State == Unasked })
+	if ctx.Err() != nil {
+		return
+	}
 	if choice := r.choose(ctx); choice.Again {
 		r.ask(ctx, func(a answer) bool { return a.Address != choice.Candidate })
 	}

@@ -45,8 +45,11 @@ func (s senders) feed(slot string, lsn uint64) bool {
 	return slices.ContainsFunc(s.all, func(one sender) bool { return one.slot == slot && one.flushed <= lsn })
 }
 
-// lack reports whether all of them are known to lack a commit, listed or not. Only a slot shows that.
-func (s senders) lack(c Commit) bool {
-	return s.pids != "" && len(splitIDs(strings.Trim(s.pids, "{}"))) == len(s.all) &&
-		!slices.ContainsFunc(s.all, func(one sender) bool { return one.flushed == 0 || one.flushed > c.After })
+// reach returns the most of the log that any of them has, listed or not. Only a slot shows that.
+func (s senders) reach() (lsn uint64, known bool) {
+	known = s.pids != "" && len(splitIDs(strings.Trim(s.pids, "{}"))) == len(s.all)
+	for _, one := range s.all {
+		lsn, known = max(lsn, one.flushed), known && one.flushed != 0
+	}
+	return lsn, known
 }

@@ -40,12 +40,18 @@ WHERE a.usesysid IS NOT NULL AND pid <> pg_backend_pid() AND NOT starts_with(app
 
 	settledSQL = backend.Alike + "SELECT CASE WHEN pg_is_in_recovery() THEN pg_snapshot_xmin(pg_current_snapshot()) ELSE '0' END"
 
+	// targetSQL says whether a recovery may have stopped short of the log's end.
+	targetSQL = backend.Alike + "SELECT bool_or(current_setting('recovery_target' || kind) <> '') FROM unnest('{\"\",_lsn,_name,_time,_xid}'::text[]) kind"
+
 	slotSQL  = "SHOW primary_slot_name"
 	stuckSQL = backend.Alike + "SELECT current_setting('synchronous_standby_names'), " + backend.CandidatesSQL
 )
 
 // leastPage is the least wal_block_size. A log that was sent ends within a record only at the end of a page.
 const leastPage = 1 << 10
+
+// longestFragment tells the start of one record from a log that could not be applied.
+const longestFragment = 32 << 10
 
 var errInRecovery = fmt.Errorf("%w: it is a standby", backend.ErrNotPrimary)
 
@@ -244,17 +250,29 @@ func (q *questions) readLog(a *answer) {
 	if row := q.ask(resumedSQL, 3); row != nil {
 		a.Resumed = Resumption{q.number(row[0]), q.number(row[1]), row[2] == "t"}
 	}
+	if end := a.Replay.Received; end%leastPage == 0 && a.Resumed.LSN < end && end <= a.Resumed.LSN+longestFragment && slices.Equal(q.ask(targetSQL, 1), []string{"f"}) {
+		a.Fragment = end
+	}
 	if row := q.ask(stuckSQL, 2); row != nil {
 		a.Stuck = row[0] != "" && q.number(row[1]) < uint64(backend.Quorum(row[0]))
 	}
 }
 
 // catchUp reads a's position and outcomes again. A standby that was asked later may otherwise seem to be ahead.
+// If that fails they are not known, and a loses its backend, without which no server is taken.
 func (a *answer) catchUp(ctx context.Context) {
-	if rows, err := a.conn.Script(ctx, writtenSQL); err == nil && len(rows) == 1 && len(rows[0]) == 2 { // or the first reading counts
+	rows, err := a.conn.Script(ctx, writtenSQL)
+	if err == nil && (len(rows) != 1 || len(rows[0]) != 2) {
+		err = backend.ErrShape
+	}
+	if err == nil {
 		lsn, _ := strconv.ParseUint(rows[0][1], 10, 64)
 		a.LSN = max(a.LSN, lsn)
+		rows, err = a.conn.Script(ctx, "SET LOCAL exit_on_error = off; "+outcomesSQL)
+		a.Outcomes = parseOutcomes(slices.Concat(rows...))
 	}
-	rows, _ := a.conn.Script(ctx, "SET LOCAL exit_on_error = off; "+outcomesSQL) // after an error they are not known
-	a.Outcomes = parseOutcomes(slices.Concat(rows...))
+	if err != nil && !backend.Withheld(err) {
+		a.conn.Close()
+		a.conn, a.err, a.LSN, a.Outcomes = nil, err, 0, Outcomes{}
+	}
 }
