@@ -18,6 +18,7 @@ type State uint8
 const (
 	Open     State = iota
 	Down           // no primary answers: open backends go on, but clients get no new one
+	Unheard        // an order for all nodes would neither reach the process nor wait for it: no transaction begins
 	Fenced         // the server is no longer the primary: no transaction begins
 	Paused         // no transaction begins until Resume
 	Draining       // paused in a node that is stopping, which nobody can resume
@@ -25,7 +26,7 @@ const (
 )
 
 // Stops reports whether a client that keeps its connection must wait before its next transaction.
-func (s State) Stops() bool { return s == Fenced || s == Paused || s == Draining }
+func (s State) Stops() bool { return Unheard <= s && s <= Draining }
 
 const codeUnavailable = "57P03"
 
@@ -51,8 +52,9 @@ type Gate struct {
 	settled    bool // no client's work has been under way at some moment of the present pause
 	redirected bool // upstream has changed in a pause, and no host has answered since
 
-	outage primary.Outage
-	passed bool // a check has passed since the fence began
+	outage  primary.Outage
+	passed  bool // a check has passed since the fence began
+	unheard bool
 
 	bars     []func(database string) bool
 	stopping bool
@@ -71,6 +73,8 @@ func (g *Gate) State() State {
 		return Paused
 	case g.outage.Fenced:
 		return Fenced
+	case g.unheard:
+		return Unheard
 	case g.outage.Cause != nil:
 		return Down
 	}
@@ -91,6 +95,17 @@ func (g *Gate) wake() {
 		g.changed = nil
 	}
 }
+
+// SetUnheard begins or ends that state, and reports whether this is a change.
+func (g *Gate) SetUnheard(is bool) (changed bool) {
+	if changed, g.unheard = g.unheard != is, is; changed && !is {
+		g.wake()
+	}
+	return changed
+}
+
+// Unheard reports whether that state holds, also behind another.
+func (g *Gate) Unheard() bool { return g.unheard }
 
 // Drain says that the node is stopping.
 func (g *Gate) Drain() {

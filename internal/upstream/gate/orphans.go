@@ -11,6 +11,7 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/primary"
 )
 
 // The backends of a process that has ended work on until they look at their sockets. One whose commit waits for the disk or a
@@ -80,6 +81,17 @@ type Orphans struct {
 func SuspectOrphans(life time.Duration) *Orphans {
 	return &Orphans{since: time.Now(), life: life, gone: life == 0}
 }
+
+// SuspectStrays takes when another node was first missed. If that has only lost its own backend, it begins no transaction after strayDelay.
+func SuspectStrays(since time.Time) *Orphans {
+	return &Orphans{since: since, life: OrphanLife, relook: since.Add(strayDelay)}
+}
+
+// strayDelay is for a health check to fail, and the lease of the last to end.
+const strayDelay = 2 * primary.CheckInterval
+
+// Since returns when the process ended.
+func (o *Orphans) Since() time.Time { return o.since }
 
 // Watch asks the server which are left, if any were.
 func (o *Orphans) Watch(ctx context.Context, conn *backend.Conn) error {
@@ -161,7 +173,7 @@ func (o *Orphans) Overdue() error {
 	if len(o.suspects) == 0 || time.Since(o.since) < 2*o.life {
 		return nil
 	}
-	e := wire.Errorf("55000", "statements from before a process of this node ended may still be running, or waiting for a standby or the disk; the node stays paused until RESUME")
+	e := wire.Errorf("55000", "statements from before a node's process ended may still be running, or waiting for a standby or the disk; the node stays paused until RESUME")
 	e.Detail = "They may be other clients'. A transaction that has been open ever since counts too, and so does a node that has been silent, since their last packets may be on their way."
 	e.Hint = "Let these server processes finish, or end them, and PAUSE again: " + strings.Join(slices.Sorted(maps.Keys(o.suspects)), ", ")
 	return e

@@ -43,9 +43,6 @@ func (f *Follower) Give(ctx context.Context, pauses bool) error {
 	if err := f.await(ctx, c, o, primary.CheckInterval); err != nil || !pauses {
 		return err
 	}
-	if f.pool.Node().PeerHasLeft(ctx) { // otherwise any busy direct client would fail the order
-		f.pool.SuspectOrphans()
-	}
 	f.mu.Lock()
 	stands, latest := f.stands, f.latest
 	f.mu.Unlock()
@@ -56,6 +53,9 @@ func (f *Follower) Give(ctx context.Context, pauses bool) error {
 	defer stop()
 	defer context.AfterFunc(ctx, stop)()
 	if err := f.obey(stands, o); err != nil {
+		return err
+	}
+	if err := f.pool.OutlastStrays(stands); err != nil {
 		return err
 	}
 	return f.await(ctx, c, o, 0) // a node that has just lost its own backend has a stand-in by now

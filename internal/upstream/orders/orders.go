@@ -66,14 +66,15 @@ type Pool interface {
 	Hold()
 	Pause(context.Context) (ended int, err error)
 	Resume()
-	SuspectOrphans()
+	OutlastStrays(context.Context) error
 	Hurry()
 	Node() *share.Node
 	Context() context.Context
 	Paused() bool
 	PausedSince() time.Time
 	Deaf() bool
-	StandIn(context.Context, func(c *backend.Conn, spare bool))
+	HoldUnlessHeard(hasRead bool)
+	StandIn(context.Context, func(c *backend.Conn, spare func() bool))
 }
 
 // Follower obeys orders for one process, and gives them. It is safe for concurrent use.
@@ -83,16 +84,18 @@ type Follower struct {
 	wired chan struct{} // closed once pool is set
 	pool  Pool
 
-	mu      sync.Mutex
-	heardOn place  // where it has last read the order, or that there is none
-	givenOn string // the cluster of latest
-	latest  order
-	heldAt  time.Time // when that one paused the process
-	obeyed  order
-	shownOn *backend.Conn   // has the lock for obeyed
-	stands  context.Context // until an order follows latest
-	stop    context.CancelFunc
-	turn    sync.Mutex // held while one is obeyed
+	mu       sync.Mutex
+	heardOn  place     // where it has last read the order, or that there is none
+	heardAt  time.Time // when it began to
+	standsIn bool      // a stand-in bears its name
+	givenOn  string    // the cluster of latest
+	latest   order
+	heldAt   time.Time // when that one paused the process
+	obeyed   order
+	shownOn  *backend.Conn   // has the lock for obeyed
+	stands   context.Context // until an order follows latest
+	stop     context.CancelFunc
+	turn     sync.Mutex // held while one is obeyed
 }
 
 // place is one run of a primary. The zero value is none.
@@ -115,7 +118,8 @@ func (f *Follower) Steer(pool Pool) {
 	f.pool = pool
 	close(f.wired)
 	if !f.hosts.Config().Standby {
-		go f.watch(pool.Context())
+		go every(pool.Context(), standInInterval, f.seekStandIn)
+		go every(pool.Context(), leaseInterval, func(context.Context) { f.checkLease() })
 	}
 }
 
@@ -126,11 +130,12 @@ func (f *Follower) listen(ctx context.Context, c *backend.Conn) {
 	if name := c.Param(settings.ApplicationName); !share.IsNodeName(name) && !strings.HasPrefix(name, linkPrefix) {
 		_, _ = c.Query(ctx, nameSQL, linkPrefix+f.pool.Node().Instance())
 	}
+	asked := time.Now()
 	rows, err := c.QueryPreparedBehind(ctx, []string{impatientSQL}, readSQL, "")
 	if err != nil {
 		return
 	}
-	if lost, is := f.hear(latestIn(rows), c); is {
+	if lost, is := f.hear(latestIn(rows), c, asked); is {
 		if f.write(ctx, c, lost) != nil { // as when another node writes it too
 			_, _ = c.Script(ctx, "ROLLBACK")
 		}
@@ -166,11 +171,12 @@ func latestIn(rows [][]string) (found order) {
 }
 
 // hear takes what a backend has read. It returns the latest order if that is to be written again, since a successor of its primary lacks it.
-func (f *Follower) hear(found order, c *backend.Conn) (lost order, isLost bool) {
+func (f *Follower) hear(found order, c *backend.Conn, asked time.Time) (lost order, isLost bool) {
+	defer f.checkLease()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	here := place{f.hosts.System(), c.Generation}
-	defer func() { f.heardOn = here }()
+	defer func() { f.heardOn, f.heardAt = here, asked }()
 	switch {
 	case found.at <= f.latest.at:
 		stands := f.holds() || !f.latest.pauses && found.pauses

@@ -26,7 +26,7 @@ func (p *Pool) awaitGate(ctx context.Context) error {
 		case state == gate.Draining:
 			return gate.ErrDrained
 		case late:
-			if p.metrics.countRefusal(ledger.TimedOut); state == gate.Fenced {
+			if p.metrics.countRefusal(ledger.TimedOut); state != gate.Paused {
 				return gate.Unavailable()
 			}
 			return gate.ErrPaused

@@ -49,6 +49,8 @@ type Pool struct {
 	stillSince atomic.Uint64             // see Tell
 	resumed    atomic.Pointer[time.Time] // when the last pause ended
 	orphans    atomic.Pointer[gate.Orphans]
+	straysMu   sync.Mutex
+	strays     *gate.Orphans // see currentStrays
 
 	spareRequests sync.Pool // saves a busy node two allocations for each transaction
 

@@ -2,6 +2,9 @@ package pool
 
 import (
 	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
@@ -14,19 +17,37 @@ func (p *Pool) Deaf() bool {
 	defer p.unlock()
 	own := p.ledger.Group(ledger.Key{Database: p.Own().Database, User: p.Own().User, Own: true})
 	_, full := p.ledger.Full()
-	return !p.gate.Down() && !p.gate.Closed() && (full || own != nil && own.Refusal() != nil || p.monitor.Health() != nil) &&
-		!p.ledger.Has(func(s *ledger.Slot) bool { return s.Kind() == backend.Own && s.Conn() != nil && s.Works() })
+	return !p.gate.Down() && !p.gate.Closed() && (full || own != nil && own.Refusal() != nil || p.monitor.Health() != nil) && !p.ledger.Has(isWorkingOwn)
 }
 
-// StandIn runs use on a backend of the clients' login that has the most, if it can get one. spare says that they have another.
-func (p *Pool) StandIn(ctx context.Context, use func(c *backend.Conn, spare bool)) {
+func isWorkingOwn(s *ledger.Slot) bool {
+	return s.Kind() == backend.Own && s.Conn() != nil && s.Works()
+}
+
+// HoldUnlessHeard lets transactions begin only if the process has just read the order for all nodes, or has a backend of its own to show it.
+func (p *Pool) HoldUnlessHeard(hasRead bool) {
+	p.mu.Lock()
+	defer p.unlock()
+	if !p.gate.SetUnheard(!hasRead && !p.ledger.Has(isWorkingOwn)) {
+		return
+	}
+	if p.gate.Unheard() && !p.gate.Down() && p.monitor.Health() != nil {
+		p.note(slog.LevelWarn, "no transaction begins until the node can read the order for all nodes, on a backend of its own or of a client's login")
+	}
+	p.dispatch()
+}
+
+// StandIn runs use on a backend of the clients' login that has the most unpinned ones, if it can get one. spare says that they have another, or are paused.
+func (p *Pool) StandIn(ctx context.Context, use func(c *backend.Conn, spare func() bool)) {
 	var login backend.Login
 	most := -1
 	p.mu.Lock()
 	_, full := p.ledger.Full()
 	for a := range p.accounts.All() {
-		if g := a.Group(); !g.Key().Own && a.Count() > 0 && len(g.Slots()) > most {
-			login, most = backend.Login{Database: g.Key().Database, User: g.Key().User, Defaults: a.Defaults()}, len(g.Slots())
+		g := a.Group()
+		shared := len(slices.DeleteFunc(slices.Clone(g.Slots()), (*ledger.Slot).Pinned))
+		if !g.Key().Own && a.Count() > 0 && (shared > most || shared == most && rand.N(2) == 0) { // another may have room
+			login, most = backend.Login{Database: g.Key().Database, User: g.Key().User, Defaults: a.Defaults()}, shared
 		}
 	}
 	if p.unlock(); most < 0 {
@@ -44,7 +65,9 @@ func (p *Pool) StandIn(ctx context.Context, use func(c *backend.Conn, spare bool
 	}
 	defer lease.Release()
 	if lease.Conn.Lent = true; lease.Conn.Configure(ctx, settings.Set{}) == nil {
-		use(lease.Conn, locked(p, func() bool { return lease.slot.Kind() == backend.Internal && !lease.slot.IsLast() }))
+		use(lease.Conn, func() bool {
+			return locked(p, func() bool { return lease.slot.Kind() == backend.Internal && (!lease.slot.IsLast() || p.gate.Paused()) })
+		})
 	}
 }
 

@@ -3,6 +3,7 @@ package share
 import (
 	"context"
 	"encoding/base64"
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -127,16 +128,17 @@ func (n *Node) Nodes() int { return int(n.others.Load()) + 1 }
 func (n *Node) setPeers(others map[string]other) {
 	for name, was := range n.peers {
 		if was.peer {
-			n.left[name] = time.Now()
+			n.left[name] = departure{nodeOf(was.id, name), time.Now()}
 		}
 	}
-	maps.DeleteFunc(n.left, func(name string, at time.Time) bool { return others[name].peer || time.Since(at) > leftFor })
 	var peers int32
-	for _, other := range others {
+	present := map[string]bool{n.shownAs: true}
+	for name, other := range others {
 		if other.peer {
-			peers++
+			peers, present[nodeOf(other.id, name)] = peers+1, true
 		}
 	}
+	maps.DeleteFunc(n.left, func(name string, d departure) bool { return others[name].peer || present[d.node] })
 	n.peers = others
 	n.others.Store(peers)
 }
@@ -155,13 +157,33 @@ func (n *Node) Namesakes(ctx context.Context, id int, kin []string) (count int, 
 	return count, err
 }
 
-// leftFor is how long a node that has gone is remembered.
-const leftFor = time.Minute
+// departure is a peer that is missing from the census.
+type departure struct {
+	node string // see nodeOf
+	at   time.Time
+}
 
-// PeerHasLeft reports whether another node has lately stopped or been killed, or may have been.
-func (n *Node) PeerHasLeft(ctx context.Context) bool {
-	err := n.FindPeers(ctx)
+// nodeOf returns what all processes of one node show alike: its number and its address.
+func nodeOf(id int, name string) string {
+	_, address, _ := strings.Cut(name, "@")
+	return fmt.Sprint(id, "@", address)
+}
+
+// LastDeparture returns when the latest peer was first missed, or zero. One whose node still has a process does not count, since that answers for it.
+func (n *Node) LastDeparture() (at time.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return err != nil || len(n.left) > 0
+	for _, d := range n.left {
+		if d.at.After(at) {
+			at = d.at
+		}
+	}
+	return at
+}
+
+// ForgetDepartures takes the latest that has left nothing behind.
+func (n *Node) ForgetDepartures(upTo time.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	maps.DeleteFunc(n.left, func(_ string, d departure) bool { return !d.at.After(upTo) })
 }

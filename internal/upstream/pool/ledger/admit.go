@@ -12,7 +12,7 @@ func (l *Ledger) held(kind backend.Kind) bool { return l.gate.Paused() && kind.S
 
 // withholds reports whether a queue gets no backend for now.
 func (l *Ledger) withholds(q *queue, now time.Time) bool {
-	return l.held(q.kind) || q.kind.ServesClients() && (q.group.clients.Held(now) || l.gate.Barred(q.group.key.Database))
+	return l.held(q.kind) || q.kind.ServesClients() && (l.gate.Unheard() || q.group.clients.Held(now) || l.gate.Barred(q.group.key.Database))
 }
 
 func (l *Ledger) admits(q *queue, now time.Time) bool {

@@ -30,7 +30,7 @@ func (l *Ledger) timedOut(q *queue) error {
 	switch {
 	case l.held(q.kind), l.holdsDials(q.group):
 		return gate.ErrPaused
-	case l.gate.Down(), q.group.Unanswered():
+	case l.gate.Down(), q.group.Unanswered(), l.gate.Unheard() && q.kind.ServesClients():
 		return gate.Unavailable()
 	}
 	e := wire.Errorf(CodeTooMany, "no database connection became free in the proxy within %s", l.Patience(q.class))
