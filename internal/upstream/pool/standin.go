@@ -12,9 +12,9 @@ import (
 )
 
 // Deaf reports whether the primary answers, and yet the node has no backend of its own there, nor can it open one.
-func (p *Pool) Deaf() bool {
-	p.mu.Lock()
-	defer p.unlock()
+func (p *Pool) Deaf() bool { return locked(p, p.deaf) }
+
+func (p *Pool) deaf() bool {
 	own := p.ledger.Group(ledger.Key{Database: p.Own().Database, User: p.Own().User, Own: true})
 	_, full := p.ledger.Full()
 	return !p.gate.Down() && !p.gate.Closed() && (full || own != nil && own.Refusal() != nil || p.monitor.Health() != nil) && !p.ledger.Has(isWorkingOwn)
@@ -31,7 +31,7 @@ func (p *Pool) HoldUnlessHeard(hasRead bool) {
 	if !p.gate.SetUnheard(!hasRead && !p.ledger.Has(isWorkingOwn)) {
 		return
 	}
-	if p.gate.Unheard() && !p.gate.Down() && p.monitor.Health() != nil {
+	if p.gate.Unheard() && p.deaf() && p.ledger.Has(func(s *ledger.Slot) bool { return s.Kind().ServesClients() }) {
 		p.note(slog.LevelWarn, "no transaction begins until the node can read the order for all nodes, on a backend of its own or of a client's login")
 	}
 	p.dispatch()

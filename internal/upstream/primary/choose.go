@@ -161,8 +161,8 @@ func (m Memory) ignores(other, candidate Report) bool {
 func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, error) {
 	missing, lacks := m.missing(c)
 	seen, lacks := m.sighting(c.Run), lacks && m.isHome(c.Place) && !m.isPrimary(c)
-	watched := seen.isWatched() && (c.Descends || seen.sharesHistory(c.Timeline, m.Run)) && !lacks
-	witnessed := c.Witnessed && (!lacks || c.Ordered) // the other node may not know of those commits
+	watched := seen.isWatched() && (c.Descends || seen.sharesHistory(c.Timeline, m.Run)) && !lacks && !c.Objected
+	witnessed := c.Witnessed && (!lacks && !c.Objected || c.Ordered) // the other node may not know of those commits
 	var silent []string
 	var ahead, late error
 	for _, r := range reports {
@@ -200,6 +200,8 @@ func (m Memory) weigh(c Report, reports []Report, orders Orders) (Evidence, erro
 		return Fenced, nil
 	case !m.isHome(c.Place) && slices.Equal(silent, []string{m.Address}):
 		return Moved, nil
+	case c.Objected && !lacks:
+		return "", fmt.Errorf("%s takes writes, but lacks commits that another node has seen, and there is no answer from %s; to give those up, %w", c.Address, strings.Join(silent, " or "), ErrNeedsOperator)
 	case seen.isWatched() && !lacks:
 		return "", fmt.Errorf("%s has been promoted, but was not seen to follow the primary, and there is no answer from %s; if it has all rows, %w", c.Address, strings.Join(silent, " or "), ErrNeedsOperator)
 	case lacks:

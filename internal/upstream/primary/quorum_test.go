@@ -233,6 +233,10 @@ func playFailover(seed uint64, blind func(*Memory, *Report)) (result string, fau
 	}
 	f.node.gatherReplies()
 	m, reports := f.node.memory, []Report{{Run: Run{Place: Place{Address: "a"}}, State: Silent, Asked: f.now}, successor, mate}
+	if f.IntN(3) == 0 { // a second node chooses, which has made the same checks, but has had no reply
+		_, reports[1].Objected = m.missing(successor)
+		m.Replied = nil
+	}
 	for i := range reports {
 		blind(&m, &reports[i])
 	}
@@ -243,7 +247,7 @@ func playFailover(seed uint64, blind func(*Memory, *Report)) (result string, fau
 	case taken && mateHasMore && slices.ContainsFunc(mates[len(heritage):], func(r modelRecord) bool { return r.ends == committed }):
 		return "it takes a server beside a standby that has a further commit", true
 	case taken && !fenced && !reuses && len(heritage) < f.promised:
-		return "it takes a server that lacks a commit which it knows of", true
+		return "it takes a server that lacks a commit which some node knows of", true
 	case !taken && len(heritage) >= max(len(mates), f.needed, f.promised):
 		return fmt.Sprint("it refuses a server that has all: ", choice.Objection), true
 	case taken && len(heritage) < len(f.log):
@@ -278,6 +282,7 @@ func TestFailoverModelCatchesBrokenRules(t *testing.T) {
 	t.Parallel()
 	for name, blind := range map[string]func(*Memory, *Report){
 		"replies count for nothing":       func(m *Memory, _ *Report) { m.Replied = nil },
+		"nor do other nodes' votes":       func(_ *Memory, r *Report) { r.Objected = false },
 		"nor do others' commits":          func(m *Memory, _ *Report) { m.Confirmed = Commit{} },
 		"any commit that is seen counts":  func(m *Memory, _ *Report) { m.Confirmed = m.Seen },
 		"outcomes are not compared":       func(_ *Memory, r *Report) { r.Outcomes = Outcomes{} },

@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -108,11 +109,12 @@ func (r *roll) choose(ctx context.Context) Choice {
 			a.catchUp(ctx)
 		}
 	}
-	reports := r.reports()
+	reports, objected := r.reports(), r.u.objected.Load()
 	r.u.mu.Lock()
 	r.u.gatherReplies()
 	m, inherited, follows := r.u.memory, r.u.inherited, r.u.appointed != nil
 	for i, a := range r.answers {
+		reports[i].Objected = objected != nil && *objected == a.Started
 		reports[i].Descends = a.State == Writable && r.u.history.descends(m.Progress, m.sighting(a.Run), a, r.orders.Paused)
 	}
 	r.u.mu.Unlock()
@@ -139,6 +141,13 @@ func (r *roll) conclude(ctx context.Context) (*backend.Conn, error) {
 		return r.takeBackend(errOvertaken)
 	}
 	was, choice := u.Memory(), r.choose(ctx)
+	i := slices.IndexFunc(r.answers, func(a answer) bool { return a.Address == choice.Memory.Address })
+	if choice.Evidence == Watched && !r.orders.Fenced && r.answers[i].conn != nil {
+		if err := u.tally(ctx, r.answers[i]); err != nil {
+			return nil, fmt.Errorf("%s: %w", r.answers[i].Address, err)
+		}
+		choice = r.choose(ctx)
+	}
 	u.noteStandbys(r.reports())
 	if choice.Objection != nil && r.by.kind == backend.Own {
 		u.candidate.Store(&choice.Candidate)
@@ -146,7 +155,6 @@ func (r *roll) conclude(ctx context.Context) (*backend.Conn, error) {
 	if r.by.kind == backend.Own {
 		u.deputy.Store(was.deputyAmong(r.answers))
 	}
-	i := slices.IndexFunc(r.answers, func(a answer) bool { return a.Address == choice.Memory.Address })
 	if choice.Evidence == "" {
 		u.note(ctx, choice.Memory)
 		return nil, r.failure(choice)

@@ -27,6 +27,7 @@ type Upstream struct {
 	herald   Herald
 	listen   func(context.Context, *backend.Conn) // see SetListener
 	audience func() []*Told                       // see SetAudience
+	nodes    func() int                           // see Node
 
 	generation atomic.Uint64                // written under mu
 	silent     atomic.Bool                  // the primary has not answered the proxy's own login in time, nor any since
@@ -35,6 +36,8 @@ type Upstream struct {
 	candidate  atomic.Pointer[string]       // see Candidate
 	deputy     atomic.Pointer[deputy]       // see Deputy
 	unsealed   atomic.Pointer[sealing]      // the last that has failed
+	objected   atomic.Pointer[string]       // the Started of a run that another node has voted against
+	ballot     ballot
 	replies    replies
 	posts      sync.Map // by address; see lookAt
 
@@ -64,7 +67,7 @@ func NewUpstream(config backend.Config, log *slog.Logger) (*Upstream, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := &Upstream{Dialer: dialer, log: log, listen: func(context.Context, *backend.Conn) {}, audience: func() []*Told { return nil }}
+	u := &Upstream{Dialer: dialer, log: log, listen: func(context.Context, *backend.Conn) {}, audience: func() []*Told { return nil }, nodes: func() int { return 1 }}
 	u.tenure, u.endTenure = context.WithCancel(context.Background())
 	return u, nil
 }

@@ -87,6 +87,9 @@ func (u *Upstream) visit(ctx context.Context, address string, by caller) answer 
 		a.Report = blank
 		return u.read(c, &a, by)
 	})
+	if a.State == Writable && (err == nil || errors.Is(err, errNotAppointed) && by.kind == backend.Own) {
+		u.vote(ctx, a.Report)
+	}
 	if a.conn, a.err = conn, err; err != nil && (!errors.Is(err, backend.ErrNotPrimary) || a.Started == "") {
 		a.Report = blank
 	}
@@ -148,7 +151,9 @@ func (u *Upstream) read(c *backend.Conn, a *answer, by caller) (err error) {
 	case unwanted != nil && appointed != nil:
 		return unwanted
 	case appointed != nil && appointed.Started != a.Started:
-		return errNotAppointed
+		if unwanted = errNotAppointed; by.kind != backend.Own { // or it has a vote
+			return unwanted
+		}
 	case unwanted == nil && inUse:
 		a.Run = m.Run
 		return nil
