@@ -12,7 +12,7 @@ answers every query alike, and which need opposite choices. A node that refuses 
 | Leave the proxy's role `pg_control_system()` | Another cluster, with the same roles and more transactions, is at the address | The node's own, after a crash and others' work | One that lacks the commits which the node has seen needs a pause or `USE` |
 
 **One node's word.** A node that has missed a lost commit may take the successor. The node that knows of it does not follow that witness, so the loss is not silent.
-A second advisory lock says that the operator has named the server, so one `USE` still does for all. Nodes do not share what they have confirmed, so the first may write there meanwhile.
+A second advisory lock says that the operator has named the server, so one `USE` still does for all. Since [ballots](ballots.md), the first waits for that node's word too.
 
 **A client past a lost commit.** The unlogged table is fixed. A copy that matches the seal by chance, one in 8,192, must now also have the latest commits of the node's flushes.
 The copy that was cut between two swapped commits is as [evidence-for-staying](evidence-for-staying.md#what-is-left) left it. A node could close both by ending all clients at each restart, as direct ones are ended. That was not done, and neither was reproduced.

@@ -27,7 +27,7 @@ func (n *node) follow(_ context.Context, d directive) (obeyed bool, _ error) {
 	if d.Upstream == "" {
 		n.followRoutes(config.RoutesOf(d.Settings))
 		if !d.Unread {
-			n.followSettings()
+			n.followSettings(d.File)
 		}
 		n.behind = false
 		for name, value := range n.cfg.Load().Values() {
@@ -74,10 +74,10 @@ func (n *node) hasFollowed(next *config.Config, upstream string) bool {
 }
 
 // followSettings drains each upstream whose settings it cannot take, or else the whole process.
-func (n *node) followSettings() {
-	_, err := n.reloadAlone(func(u *upstream, err error) bool {
+func (n *node) followSettings(text []byte) {
+	_, err := n.reloadAlone(&leaders{text, func(u *upstream, err error) {
 		if _, ofLimits := errors.AsType[tooLow](err); ofLimits { // the node's limits are the leader's anyway
-			return true
+			return
 		}
 		u.log.Warn("an older process ends an upstream's clients, since it cannot take the newest one's settings", "error", err)
 		n.disown(u)
@@ -87,8 +87,7 @@ func (n *node) followSettings() {
 			_ = u.sessions.Drain(ctx) // the rest are cut off
 			u.pool.Bar(anyDatabase)
 		}()
-		return true
-	})
+	}})
 	if err != nil {
 		n.log.Warn("an older process ends its clients, since it cannot read the newest one's settings")
 		for _, u := range n.upstreams {
@@ -102,7 +101,7 @@ func (n *node) followPrimary(u *upstream, a primary.Appointment) {
 	if !u.pool.Follow(a) || a.Address == "" || u.hosts.Lists(a.Address) {
 		return
 	}
-	if n.followSettings(); !u.hosts.Lists(a.Address) { // the leader may be in the middle of a reload
+	if n.followSettings(nil); !u.hosts.Lists(a.Address) { // the leader may be in the middle of a reload
 		n.disown(u)
 		u.pool.Bar(anyDatabase)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,7 +27,8 @@ type directive struct {
 	Appointment primary.Appointment
 
 	Settings map[string]string
-	Unread   bool // the leader has not read the files now, so they may hold what no reload has taken
+	File     []byte // the text from which it has those. The file may have changed since
+	Unread   bool   // the leader has not read the files now, so they may hold what no reload has taken
 }
 
 // leadership is this process's place in that.
@@ -50,7 +52,7 @@ type leadership struct {
 func (n *node) takeLead() error {
 	n.following.Lock()
 	defer n.following.Unlock()
-	if n.behind || n.partial {
+	if n.behind || n.partial || slices.ContainsFunc(n.upstreams, func(u *upstream) bool { return u.hosts.Outdated() }) {
 		n.log.Error("an older process cannot take new clients, since the settings have changed in a way that needs a restart")
 		return errors.New("its settings are out of date")
 	}
@@ -84,7 +86,7 @@ func (n *node) lead(unread bool) {
 	n.directing.Lock()
 	defer n.directing.Unlock()
 	ctx := context.Background()
-	deaf, err := n.direct(ctx, directive{Settings: n.cfg.Load().Values(), Unread: unread})
+	deaf, err := n.direct(ctx, directive{Settings: n.cfg.Load().Values(), File: *n.text.Load(), Unread: unread})
 	if err == nil && len(deaf) > 0 {
 		if !unread {
 			err = n.reloadDeaf(ctx, deaf)

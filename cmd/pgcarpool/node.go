@@ -46,15 +46,19 @@ type node struct {
 	allMetrics prometheus.Gatherers // with those of the upstreams
 
 	cfg       atomic.Pointer[config.Config]
-	reread    func() (*config.Config, error)
+	reread    reader
+	text      atomic.Pointer[[]byte] // of the config file at the latest reload
 	reloading sync.Mutex
 	reloaded  time.Time
 	reloadOK  prometheus.Gauge
 }
 
+// reader parses the settings again. A text stands for the config file's, unless it is nil.
+type reader func(text []byte) (*config.Config, error)
+
 // startNode returns a node that takes clients, whether or not the database is
 // up. After an error the process must exit, as nothing is undone.
-func startNode(cfg *config.Config, reread func() (*config.Config, error), logTo io.Writer) (*node, error) {
+func startNode(cfg *config.Config, reread reader, logTo io.Writer) (*node, error) {
 	n := &node{reread: reread, metrics: prometheus.NewRegistry(), leadership: leadership{led: make(chan struct{})}}
 	n.logQueue = logqueue.New(logTo, n.metrics)
 	n.log, n.logLevel = cfg.Log.Open(n.logQueue)
@@ -63,6 +67,7 @@ func startNode(cfg *config.Config, reread func() (*config.Config, error), logTo 
 	}
 	n.reloads = contain.At("admin", n.metrics, n.log)
 	n.cfg.Store(cfg)
+	n.text.Store(new(cfg.Text()))
 	n.reloadOK = promauto.With(n.metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "pgcarpool_last_reload_ok", Help: "0 if the latest reload failed.",
 	})

@@ -20,12 +20,12 @@ func TestClosedNodeLeavesNoGoroutine(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			before := goleak.IgnoreCurrent()
 			addr, web := harness.FreeAddr(t), harness.FreeAddr(t)
-			read := func() (*config.Config, error) {
+			read := func([]byte) (*config.Config, error) {
 				var cli commandLine
 				_, err := newParser(&cli).Parse([]string{"serve", "--upstream", db.URL(), "--listen", addr, "--http", web})
 				return &cli.Serve.Config, err
 			}
-			cfg, err := read()
+			cfg, err := read(nil)
 			harness.Must(t, err)
 			n, err := startNode(cfg, read, t.Output())
 			harness.Must(t, err)

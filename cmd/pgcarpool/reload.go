@@ -11,7 +11,7 @@ func (n *node) reload() ([]string, error) {
 	if n.follows() {
 		return nil, nil
 	}
-	needRestart, err := n.reloadAlone(insist)
+	needRestart, err := n.reloadAlone(nil)
 	if len(needRestart) > 0 {
 		n.log.Warn("these changes need a restart", "settings", needRestart)
 	}
@@ -21,17 +21,18 @@ func (n *node) reload() ([]string, error) {
 	return needRestart, err
 }
 
-// objection takes an upstream's reason against a reload, and reports whether to go on with what can be applied.
-type objection func(*upstream, error) (goOn bool)
-
-func insist(*upstream, error) bool { return false }
+// leaders are the settings that an older process is to take as far as it can.
+type leaders struct {
+	text   []byte                 // see reader
+	object func(*upstream, error) // takes an upstream's reason against them
+}
 
 // reloadAlone reads the settings and the files that they name again. It returns the
 // names of the changed settings that need a restart.
-func (n *node) reloadAlone(hear objection) ([]string, error) {
+func (n *node) reloadAlone(led *leaders) ([]string, error) {
 	n.reloading.Lock()
 	defer n.reloading.Unlock()
-	needRestart, err := n.applyChanges(hear)
+	needRestart, err := n.applyChanges(led)
 	if err != nil {
 		n.reloadOK.Set(0)
 		n.log.Error("reload failed; the settings are unchanged", "error", err)
@@ -43,8 +44,12 @@ func (n *node) reloadAlone(hear objection) ([]string, error) {
 	return needRestart, nil
 }
 
-func (n *node) applyChanges(hear objection) (needRestart []string, err error) {
-	next, err := n.reread()
+func (n *node) applyChanges(led *leaders) (needRestart []string, err error) {
+	var text []byte
+	if led != nil {
+		text = led.text
+	}
+	next, err := n.reread(text)
 	if err != nil {
 		return nil, err
 	}
@@ -52,9 +57,11 @@ func (n *node) applyChanges(hear objection) (needRestart []string, err error) {
 	// Of the steps that can fail, only the last changes anything.
 	var changes []func()
 	for i, one := range cfg.Upstreams() {
-		apply, err := n.upstreams[i].prepareReload(one, one.RoutesLike(next) || n.hasFollowed(next, one.Name))
-		if err != nil && !hear(n.upstreams[i], err) {
+		apply, err := n.upstreams[i].prepareReload(one, one.RoutesLike(next) || n.hasFollowed(next, one.Name), led != nil)
+		if err != nil && led == nil {
 			return nil, one.Blame(err)
+		} else if err != nil {
+			led.object(n.upstreams[i], err)
 		}
 		changes = append(changes, apply)
 	}
@@ -72,5 +79,6 @@ func (n *node) applyChanges(hear objection) (needRestart []string, err error) {
 	n.admin.Reload(adminConfigs(cfg))
 	n.logLevel.Set(cfg.Log.Level)
 	n.cfg.Store(cfg)
+	n.text.Store(new(next.Text()))
 	return needRestart, nil
 }

@@ -29,8 +29,9 @@ func (cmd *serveCommand) Run(args arguments) error {
 	// A closed log pipe must not kill a node that has batches in flight.
 	signal.Ignore(syscall.SIGPIPE)
 
-	n, err := startNode(&cmd.Config, func() (*config.Config, error) {
+	n, err := startNode(&cmd.Config, func(text []byte) (*config.Config, error) {
 		var cli commandLine
+		cli.Serve.UseText(text)
 		_, err := newParser(&cli).Parse(args)
 		return &cli.Serve.Config, err
 	}, os.Stderr)

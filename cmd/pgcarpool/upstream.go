@@ -59,6 +59,7 @@ func (n *node) newUpstream(cfg *config.Config, among int, inherited map[string]l
 	if u.pool, err = pool.New(cfg.Pool, u.hosts, u.metrics, u.log); err != nil {
 		return nil, err
 	}
+	u.pool.Node().Succeed(inherited[u.name].Instance, n.process.Seat)
 	if u.orders.Steer(u.pool); cfg.Backend.Standby {
 		promauto.With(u.metrics).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "pgcarpool_standby_lag_seconds", Help: "How long ago the standby in use was last known to have all of the primary's commits.",
@@ -80,8 +81,8 @@ func (n *node) newUpstream(cfg *config.Config, among int, inherited map[string]l
 type tooLow struct{ error }
 
 // prepareReload changes nothing until apply is called. After an error other than tooLow, that does nothing.
-func (u *upstream) prepareReload(cfg *config.Config, sameRoutes bool) (apply func(), err error) {
-	hosts, err := u.hosts.Reread(cfg.Backend)
+func (u *upstream) prepareReload(cfg *config.Config, sameRoutes, older bool) (apply func(), err error) {
+	hosts, err := u.hosts.Reread(cfg.Backend, older)
 	if err == nil && hosts.DropsPrimary() && !sameRoutes { // clients would reach the old names on the new host
 		err = errors.New("upstream: it cannot change together with databases or standby; restart the node")
 	} else if err == nil && !u.mayFollowAMove() {

@@ -45,7 +45,19 @@ type Config struct {
 	Name string `kong:"-"` // of the upstream
 
 	file    *file
+	given   []byte    // see UseText
 	further []*Config // one for each section of the file
+}
+
+// UseText goes before the parsing. Unless text is nil, it stands for the file's.
+func (c *Config) UseText(text []byte) { c.given = text }
+
+// Text returns the file's as it was read, or nil if there is none.
+func (c *Config) Text() []byte {
+	if c.file == nil {
+		return nil
+	}
+	return c.file.text
 }
 
 // BeforeResolve is the hook by which kong has the file read.
@@ -59,7 +71,7 @@ func (c *Config) BeforeResolve(ctx *kong.Context) error {
 	if path == "" {
 		return nil
 	}
-	f, err := readFile(path, slices.Delete(flags, i, i+1))
+	f, err := readFile(path, c.given, slices.Delete(flags, i, i+1))
 	if err == nil {
 		c.file = f
 		ctx.AddResolver(kong.ResolverFunc(f.Resolve))

@@ -16,17 +16,24 @@ import (
 // file is a config file's settings by name, each spelt as its flag would be.
 type file struct {
 	path     string
+	text     []byte
 	values   map[string]string
 	sections map[string]any // under upstreams, as they were decoded
 }
 
-// readFile reads a TOML file whose keys are the names of the given flags.
-func readFile(path string, flags []*kong.Flag) (*file, error) {
+// readFile reads a TOML file whose keys are the names of the given flags, unless its text is given.
+func readFile(path string, text []byte, flags []*kong.Flag) (_ *file, err error) {
+	if text == nil {
+		text, err = os.ReadFile(path)
+	}
 	var raw map[string]any
-	if _, err := toml.DecodeFile(path, &raw); err != nil {
+	if err == nil {
+		err = toml.Unmarshal(text, &raw)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("config file %s: %w", path, advise(err, flags))
 	}
-	f := &file{path: path, values: make(map[string]string)}
+	f := &file{path: path, text: text, values: make(map[string]string)}
 	for _, key := range slices.Sorted(maps.Keys(raw)) {
 		if err := f.add(key, raw[key], flags); err != nil {
 			return nil, fmt.Errorf("config file %s: %w", path, err)

@@ -14,13 +14,17 @@ import (
 
 const begin = "-----BEGIN "
 
-// readPEM returns a file without the byte order marks that an editor, or joining such files, leaves ahead of a block.
-// It fails where Go would skip a block.
+// ReadText returns a file without the byte order marks that an editor, or joining such files, leaves ahead of a block.
+func ReadText(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	return bytes.ReplaceAll(text, []byte("\uFEFF"), nil), err
+}
+
+// readPEM fails where Go would skip a block.
 func readPEM(path string) (text []byte, blocks []*pem.Block, err error) {
-	if text, err = os.ReadFile(path); err != nil {
+	if text, err = ReadText(path); err != nil {
 		return nil, nil, err
 	}
-	text = bytes.ReplaceAll(text, []byte("\uFEFF"), nil)
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		blocks = append(blocks, block)
 	}

@@ -36,6 +36,10 @@ const (
 	unlimited      isolation = "unlimited" // the server has refused the convoy's limits
 )
 
+func (i isolation) bars(v *plain.Verdict) bool {
+	return i == serializable || i == repeatableRead && v.Kinds.Has(plain.RunsCode) || i == unlimited
+}
+
 // MaxRows is the most in one answer.
 const MaxRows = 200
 

@@ -2,6 +2,8 @@ package convoy
 
 import (
 	"cmp"
+	"strings"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
@@ -19,6 +21,17 @@ func FormOf(sql string, d sqltext.Dialect) *form.Form {
 		key.Set([]byte(sql), nil)
 	}
 	return form.New(key.Bytes, d)
+}
+
+// SettingsObstacle is Obstacle for a client's default_transaction_isolation and statement_timeout.
+func SettingsObstacle(level string, timeout time.Duration, v *plain.Verdict) string {
+	switch {
+	case isolation(level).bars(v):
+		return "default_transaction_isolation is " + strings.ToUpper(level)
+	case isTooShort(timeout):
+		return "statement_timeout is under " + leastTimeout.String()
+	}
+	return ""
 }
 
 // Obstacle returns why a node would not merge a form that has a verdict, or "".

@@ -25,6 +25,7 @@ type Dialer struct {
 
 	mu         sync.Mutex
 	replayed   string        // where the primary's last recovery ended
+	counted    counting      // as the latest login that was not told that has found it
 	recoveries atomic.Uint64 // written under mu
 }
 

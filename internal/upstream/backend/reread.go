@@ -19,14 +19,18 @@ type Change struct {
 }
 
 // Reread takes the settings that a reload has found, and tries the passwords of a new source or role.
-func (d *Dialer) Reread(config Config) (Change, error) {
+// An older process of the node keeps its own database and server settings. It cannot keep its user, whose orders the node no longer takes.
+func (d *Dialer) Reread(config Config, older bool) (Change, error) {
 	next, err := config.resolve()
 	if err != nil {
 		return Change{}, err
 	}
 	t := d.target.Load()
-	if config.URL != t.source.URL && (next.own.User != t.own.User || next.own.Database != t.own.Database || !maps.Equal(next.params, t.params)) {
-		return Change{}, errors.New("upstream: its user, database and server settings change only with UPGRADE or a restart")
+	if (config.URL != t.source.URL || t.outdated) && (next.own.User != t.own.User || next.own.Database != t.own.Database || !maps.Equal(next.params, t.params)) {
+		if !older || next.own.User != t.own.User {
+			return Change{}, errors.New("upstream: its user, database and server settings change only with UPGRADE or a restart")
+		}
+		next.own.Database, next.params, next.outdated = t.own.Database, t.params, true
 	}
 	for _, role := range next.supplied.Succeed(t.supplied) {
 		if err := d.trySupplied(context.Background(), next, role); err != nil {
@@ -35,6 +39,9 @@ func (d *Dialer) Reread(config Config) (Change, error) {
 	}
 	return Change{d, next}, nil
 }
+
+// Outdated reports whether Reread has kept what upstream no longer says.
+func (d *Dialer) Outdated() bool { return d.target.Load().outdated }
 
 // DropsPrimary reports whether the change takes the host in use off the list.
 func (c Change) DropsPrimary() bool {

@@ -42,7 +42,8 @@ type target struct {
 	channelBinding string
 	supplied       *credential.Source
 
-	source Config
+	source   Config
+	outdated bool // see Dialer.Outdated
 }
 
 func (c Config) resolve() (*target, error) {

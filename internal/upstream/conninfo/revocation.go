@@ -6,7 +6,6 @@ import (
 	"encoding/asn1"
 	"encoding/pem"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -19,7 +18,7 @@ func checkRevocation(chain []*x509.Certificate, path string) error {
 	if ifPresent(path) == "" {
 		return nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := certs.ReadText(path)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ func TestStateAfterEvents(t *testing.T) {
 		"hold": func(g *Gate) { g.Hold("", now) }, "resume": (*Gate).Resume, "drain": (*Gate).Drain, "close": (*Gate).Close,
 		"fail": func(g *Gate) { g.Fail(errors.New("no answer"), 1, now) }, "fence": (*Gate).Fence,
 		"admitted": (*Gate).Admitted, "refused": (*Gate).Refused, "pass": (*Gate).Pass,
+		"unheard": func(g *Gate) { g.SetUnheard(true) }, "heard": func(g *Gate) { g.SetUnheard(false) },
 	}
 	for story, want := range map[string]State{
 		"drain":                              Open,
@@ -30,6 +31,10 @@ func TestStateAfterEvents(t *testing.T) {
 		"hold resume":                        Open,
 		"hold drain resume":                  Draining,
 		"drain hold":                         Draining,
+		"unheard fail refused":               Unheard,
+		"unheard hold resume":                Unheard,
+		"unheard hold heard":                 Paused,
+		"unheard fail heard":                 Down,
 		"hold close":                         Closed,
 	} {
 		var g Gate

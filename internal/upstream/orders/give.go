@@ -26,21 +26,23 @@ const (
 
 // Give writes an order, and returns once every process that the primary shows has obeyed it.
 func (f *Follower) Give(ctx context.Context, pauses bool) error {
-	c, err := f.dial(ctx)
+	on, leave, err := f.dial(ctx)
 	if err != nil {
 		e := wire.Errorf("57P03", "an order for all nodes goes through the primary: %v", err)
 		e.Hint = "Send PAUSE or RESUME to each node."
 		return e
 	}
-	defer c.Quit()
+	defer leave()
 	f.mu.Lock()
 	o := order{pauses, max(time.Now().UnixMicro(), f.latest.at+1)}
 	f.mu.Unlock()
-	if err := f.write(ctx, c, o); err != nil {
+	if err := on(ctx, func(ctx context.Context, c *backend.Conn) error {
+		defer f.listen(ctx, c)
+		return f.write(ctx, c, o)
+	}); err != nil {
 		return err
 	}
-	f.listen(ctx, c)
-	if err := f.await(ctx, c, o, primary.CheckInterval); err != nil || !pauses {
+	if err := f.await(ctx, on, o, primary.CheckInterval); err != nil || !pauses {
 		return err
 	}
 	f.mu.Lock()
@@ -58,16 +60,26 @@ func (f *Follower) Give(ctx context.Context, pauses bool) error {
 	if err := f.pool.OutlastStrays(stands); err != nil {
 		return err
 	}
-	return f.await(ctx, c, o, 0) // a node that has just lost its own backend has a stand-in by now
+	return f.await(ctx, on, o, 0) // a node that has just lost its own backend has a stand-in by now
 }
 
+// link runs an exchange on a backend of the proxy's own login.
+type link func(context.Context, func(context.Context, *backend.Conn) error) error
+
 // dial waits a little for a primary, since a tool may report a switchover before the promotion has ended.
-func (f *Follower) dial(ctx context.Context) (*backend.Conn, error) {
+// If that has no room, the order shares the backends that the node has.
+func (f *Follower) dial(ctx context.Context) (_ link, leave func(), _ error) {
 	const wait = 5 * time.Second
 	for began := time.Now(); ; time.Sleep(primary.RecoveryInterval) {
-		c, err := f.hosts.Dial(ctx, f.hosts.Own(), backend.Own)
-		if err == nil || ctx.Err() != nil || time.Since(began) > wait {
-			return c, err
+		switch c, err := f.hosts.Dial(ctx, f.hosts.Own(), backend.Own); {
+		case err == nil:
+			return func(ctx context.Context, exchange func(context.Context, *backend.Conn) error) error {
+				return exchange(ctx, c)
+			}, c.Quit, nil
+		case wire.HasCode(err, "53300"):
+			return f.pool.WithOwn, func() {}, nil
+		case ctx.Err() != nil, time.Since(began) > wait:
+			return nil, nil, err
 		}
 	}
 }
@@ -75,10 +87,14 @@ func (f *Follower) dial(ctx context.Context) (*backend.Conn, error) {
 var errOverruled = wire.Errorf("57014", "another order for all nodes has followed")
 
 // await returns once no process is pending, and no sooner than least.
-func (f *Follower) await(ctx context.Context, c *backend.Conn, o order, least time.Duration) error {
+func (f *Follower) await(ctx context.Context, on link, o order, least time.Duration) error {
 	given, since := time.Now(), time.Now()
 	for tick := time.Tick(pollInterval); ; <-tick {
-		rows, err := c.Script(ctx, fmt.Sprintf(pendingSQL, o.key(), o.pauses, f.fleet()))
+		var rows [][]string
+		err := on(ctx, func(ctx context.Context, c *backend.Conn) (err error) {
+			rows, err = c.Script(ctx, fmt.Sprintf(pendingSQL, o.key(), o.pauses, f.fleet()))
+			return err
+		})
 		f.mu.Lock()
 		latest, obeyed := f.latest, f.obeyed
 		f.mu.Unlock()

@@ -30,9 +30,9 @@ const orderFormat = "pgcarpool paused %t at %d"
 
 func (o order) String() string { return fmt.Sprintf(orderFormat, o.pauses, o.at) }
 
-// parse returns none for a setting that a node has not made.
+// parse returns none for a setting that a node has not made. The bound moves, so that every order can be followed by a later one.
 func parse(setting string) (o order) {
-	if _, err := fmt.Sscanf(setting, "application_name="+orderFormat, &o.pauses, &o.at); err != nil {
+	if _, err := fmt.Sscanf(setting, "application_name="+orderFormat, &o.pauses, &o.at); err != nil || o.at > time.Now().AddDate(100, 0, 0).UnixMicro() {
 		return order{}
 	}
 	return o
@@ -73,6 +73,7 @@ type Pool interface {
 	Paused() bool
 	PausedSince() time.Time
 	Deaf() bool
+	WithOwn(context.Context, func(context.Context, *backend.Conn) error) error
 	HoldUnlessHeard(hasRead bool)
 	StandIn(context.Context, func(c *backend.Conn, spare func() bool))
 }
@@ -84,18 +85,19 @@ type Follower struct {
 	wired chan struct{} // closed once pool is set
 	pool  Pool
 
-	mu       sync.Mutex
-	heardOn  place     // where it has last read the order, or that there is none
-	heardAt  time.Time // when it began to
-	standsIn bool      // a stand-in bears its name
-	givenOn  string    // the cluster of latest
-	latest   order
-	heldAt   time.Time // when that one paused the process
-	obeyed   order
-	shownOn  *backend.Conn   // has the lock for obeyed
-	stands   context.Context // until an order follows latest
-	stop     context.CancelFunc
-	turn     sync.Mutex // held while one is obeyed
+	mu        sync.Mutex
+	heardOn   place     // where it has last read the order, or that there is none
+	heardAt   time.Time // when it began to
+	standsIn  bool      // a stand-in bears its name
+	givenOn   string    // the cluster of latest
+	latest    order
+	heldAt    time.Time // when that one paused the process
+	kinObeyed order     // see AskWhetherObeyed
+	obeyed    order
+	shownOn   *backend.Conn   // has the lock for obeyed
+	stands    context.Context // until an order follows latest
+	stop      context.CancelFunc
+	turn      sync.Mutex // held while one is obeyed
 }
 
 // place is one run of a primary. The zero value is none.
@@ -136,9 +138,7 @@ func (f *Follower) listen(ctx context.Context, c *backend.Conn) {
 		return
 	}
 	if lost, is := f.hear(latestIn(rows), c, asked); is {
-		if f.write(ctx, c, lost) != nil { // as when another node writes it too
-			_, _ = c.Script(ctx, "ROLLBACK")
-		}
+		_ = f.write(ctx, c, lost) // as when another node writes it too
 	}
 	f.mu.Lock()
 	obeyed, shown := f.obeyed, f.shownOn == c
@@ -148,10 +148,10 @@ func (f *Follower) listen(ctx context.Context, c *backend.Conn) {
 	}
 }
 
-// write leaves a failed transaction open.
 func (f *Follower) write(ctx context.Context, c *backend.Conn, o order) error {
 	rows, err := c.Script(ctx, fmt.Sprintf(writeSQL, o))
 	if err != nil {
+		_, _ = c.Script(ctx, "ROLLBACK")
 		return err
 	} else if len(rows) == 1 {
 		f.hosts.NoteDispensable(c, rows[0][0])
@@ -214,11 +214,32 @@ func (f *Follower) Progress() Progress {
 	return Progress{f.heardOn.system, f.latest.at, f.obeyed.at, f.obeyed.pauses}
 }
 
+// kinObeyedSQL takes an order's key and some instances.
+const kinObeyedSQL = backend.Alike + `SELECT bool_and(obeyed) FROM (SELECT count(l.pid) > 0 FROM pg_stat_get_activity(NULL) a
+CROSS JOIN split_part(split_part(application_name, ' ', 4), '@', 1) instance LEFT JOIN pg_lock_status() l ON (l.pid, locktype, objid, objsubid) = (a.pid, 'advisory', %d, 2)
+WHERE instance = ANY ('{%s}') AND usesysid = to_regrole(quote_ident(SESSION_USER)) GROUP BY instance) kin (obeyed)`
+
+// AskWhetherObeyed takes the node's other processes, ahead of their handover. If they have obeyed the order, and then are not paused, they have been resumed.
+func (f *Follower) AskWhetherObeyed(instances []string) {
+	f.mu.Lock()
+	o := f.latest
+	f.mu.Unlock()
+	_ = f.pool.WithOwn(f.pool.Context(), func(ctx context.Context, c *backend.Conn) error { // without an answer the order holds
+		rows, err := c.Script(ctx, fmt.Sprintf(kinObeyedSQL, o.key(), strings.Join(instances, ",")))
+		if len(rows) == 1 && rows[0][0] == "t" {
+			f.mu.Lock()
+			f.kinObeyed = o
+			f.mu.Unlock()
+		}
+		return err
+	})
+}
+
 // Succeed takes whether a predecessor was paused, and how far it had got, if it says that. Its state holds, but for an order that it had yet to follow.
 func (f *Follower) Succeed(paused bool, was *Progress) {
 	f.mu.Lock()
 	resumed := was != nil && !f.latest.pauses && f.latest.at > was.Obeyed && (was.Pauses || was.System == f.heardOn.system)
-	exempt := !paused && was != nil && f.latest.pauses && f.latest.at == was.Heard // an operator has resumed this node alone
+	exempt := !paused && f.latest.pauses && (was != nil && f.latest.at == was.Heard || f.latest == f.kinObeyed) // an operator has resumed this node alone
 	if paused && !resumed {
 		f.pool.Hold()
 	} else if exempt {

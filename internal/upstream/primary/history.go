@@ -110,6 +110,20 @@ func (h *history) noteRecovery(end uint64) {
 		h.recoveredTo.Store(end)
 		return
 	}
+	h.noteCrash(end)
+}
+
+// noteRecount takes the only sign of a crash that a login may get. It needs u.mu.
+func (h *history) noteRecount() {
+	if h.told { // the next login of a role that is told judges the clients
+		h.lineage.lose(always, h.nextMoment())
+	} else {
+		h.noteCrash(0)
+	}
+}
+
+// noteCrash takes where the recovery has ended, or 0 if that is not known.
+func (h *history) noteCrash(end uint64) {
 	h.lastDoubt = h.doubtOf(Progress{}, Sighting{}, answer{vouched: Heritage{LSN: end}})
 	h.lastDoubt.inPlace, h.excused = true, 0
 	h.doubts, h.snapshot = append(h.doubts, h.lastDoubt), ""

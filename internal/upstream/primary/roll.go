@@ -284,6 +284,8 @@ func (u *Upstream) admit(a answer) bool {
 	}
 	u.silent.Store(false)
 	u.history.noteRecovery(a.conn.RecoveredTo())
-	u.Admit(a.conn, u.Generation(), u.memory.System, u.history.rewinds)
+	if u.Admit(a.conn, u.Generation(), u.memory.System, u.history.rewinds) && !u.Config().Standby {
+		u.history.noteRecount()
+	}
 	return true
 }

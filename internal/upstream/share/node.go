@@ -35,10 +35,9 @@ type Node struct {
 	listen   netip.AddrPort
 	siblings []string
 
-	peers         map[string]other // at the last census
-	left          map[string]departure
-	shownAs       string // see nodeOf
-	serverHasRoom bool   // see ledger.Limits
+	peers         map[string]other     // at the last census
+	left          map[string]time.Time // when each peer was first missed
+	serverHasRoom bool                 // see ledger.Limits
 	rescues       bool
 	lacks, lacked ledger.Marks // by this node, and by its peers
 
@@ -52,7 +51,7 @@ type Node struct {
 
 // NewNode returns one that has yet to take a census.
 func NewNode(config Config, query Query, log *slog.Logger) *Node {
-	n := &Node{instance: rand.Text()[:instanceLen], query: query, log: log, config: config, left: map[string]departure{}, claim: claim{leastAutomatic, leastAutomatic}}
+	n := &Node{instance: rand.Text()[:instanceLen], query: query, log: log, config: config, left: map[string]time.Time{}, claim: claim{leastAutomatic, leastAutomatic}}
 	n.searches.MaxAge, n.searches.Capacity, n.searches.Load = time.Minute, 1, n.search
 	return n
 }

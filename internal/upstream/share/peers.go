@@ -3,7 +3,6 @@ package share
 import (
 	"context"
 	"encoding/base64"
-	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -128,17 +127,17 @@ func (n *Node) Nodes() int { return int(n.others.Load()) + 1 }
 func (n *Node) setPeers(others map[string]other) {
 	for name, was := range n.peers {
 		if was.peer {
-			n.left[name] = departure{nodeOf(was.id, name), time.Now()}
+			n.left[name] = time.Now()
 		}
 	}
 	var peers int32
-	present := map[string]bool{n.shownAs: true}
+	present := map[string]bool{familyOf(n.instance): true}
 	for name, other := range others {
 		if other.peer {
-			peers, present[nodeOf(other.id, name)] = peers+1, true
+			peers, present[familyOf(name)] = peers+1, true
 		}
 	}
-	maps.DeleteFunc(n.left, func(name string, d departure) bool { return others[name].peer || present[d.node] })
+	maps.DeleteFunc(n.left, func(name string, _ time.Time) bool { return present[familyOf(name)] })
 	n.peers = others
 	n.others.Store(peers)
 }
@@ -157,25 +156,25 @@ func (n *Node) Namesakes(ctx context.Context, id int, kin []string) (count int, 
 	return count, err
 }
 
-// departure is a peer that is missing from the census.
-type departure struct {
-	node string // see nodeOf
-	at   time.Time
+// Succeed takes a predecessor's instance, and a number that no other process of the node has. It must come before the first dial returns.
+func (n *Node) Succeed(instance string, seat int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(instance) == instanceLen {
+		n.instance = familyOf(instance) + string(rune('a'+seat)) // the first process has capitals
+	}
 }
 
-// nodeOf returns what all processes of one node show alike: its number and its address.
-func nodeOf(id int, name string) string {
-	_, address, _ := strings.Cut(name, "@")
-	return fmt.Sprint(id, "@", address)
-}
+// familyOf returns what the names of one node's processes have in common.
+func familyOf(name string) string { return name[:min(len(name), instanceLen-1)] }
 
 // LastDeparture returns when the latest peer was first missed, or zero. One whose node still has a process does not count, since that answers for it.
 func (n *Node) LastDeparture() (at time.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, d := range n.left {
-		if d.at.After(at) {
-			at = d.at
+	for _, missed := range n.left {
+		if missed.After(at) {
+			at = missed
 		}
 	}
 	return at
@@ -185,5 +184,5 @@ func (n *Node) LastDeparture() (at time.Time) {
 func (n *Node) ForgetDepartures(upTo time.Time) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	maps.DeleteFunc(n.left, func(_ string, d departure) bool { return !d.at.After(upTo) })
+	maps.DeleteFunc(n.left, func(_ string, missed time.Time) bool { return !missed.After(upTo) })
 }

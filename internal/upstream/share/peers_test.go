@@ -2,6 +2,8 @@ package share
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"strings"
 	"testing"
@@ -47,6 +49,31 @@ func TestPeersReadWhatANodeLacks(t *testing.T) {
 			if n.NoteLack(0); !n.Overclaims(name) {
 				t.Fatalf("%q may stay on show", name)
 			}
+		}
+	}
+}
+
+// Processes come, succeed one another and go. A departure counts exactly while a node has none left, until it is forgotten.
+func TestDeparturesAreThoseOfWholeNodes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	self := NewNode(Config{}, nil, nil)
+	first, shown, missed := []*Node{self, NewNode(Config{}, nil, nil), NewNode(Config{}, nil, nil)}, map[string]other{}, map[int]bool{}
+	processes := [3][2]bool{}
+	for range 1000 {
+		node, seat, process := random.IntN(3), random.IntN(2), NewNode(Config{}, nil, nil)
+		process.Succeed(first[node].Instance(), seat)
+		if processes[node][seat] = !processes[node][seat]; processes[node][seat] {
+			shown[process.Instance()+"@x"] = other{peer: true}
+		} else {
+			delete(shown, process.Instance()+"@x")
+		}
+		self.setPeers(maps.Clone(shown))
+		missed[node] = node != 0 && processes[node] == [2]bool{}
+		if at := self.LastDeparture(); at.IsZero() == (missed[1] || missed[2]) {
+			t.Fatalf("with the processes %v and the nodes %v missed, the last departure is %v", processes, missed, at)
+		} else if random.IntN(4) == 0 {
+			self.ForgetDepartures(at)
+			clear(missed)
 		}
 	}
 }

@@ -1,11 +1,7 @@
-"""A direct client keeps writing an unlogged table, beside a healthy synchronous standby that has a slot. The primary crashes just behind a health check, and the standby is promoted.
-No row that waited for the standby is lost, but the node says that it "lacks commits that this node has seen", and serves nobody until the operator sends USE.
-The released program has this too, less often: in 2 of 6 runs, against 6 of 6 with the fixes for failovers.
+"""A direct client keeps writing an unlogged table, beside a synchronous standby that has a slot. The primary crashes just behind a health check.
+No row that waited for the standby is lost, but the node refuses that for lacking commits, and serves nobody until the operator sends USE.
 
 Control: the client writes an ordinary table.
-Cause: (inferred) such commits wait for no standby. The WAL writer flushes whole pages, which moves the slot, so takeReading does not excuse them;
- and the standby's log then ends short of the flushed position, at its last whole record.
-Shows by chance.
 Found by a model testing the fixes for failovers.
 """
 

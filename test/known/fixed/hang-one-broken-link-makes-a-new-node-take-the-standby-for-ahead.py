@@ -1,9 +1,6 @@
-"""A primary and its streaming standby are healthy, and others are writing. A node starts. The standby answers it a second late, and meanwhile
-its one link to the primary breaks, once. From then on the node says that the primary "lacks rows that" the standby has, and serves nobody
-until an operator sends USE, though both hosts answer and the standby never was ahead.
+"""A primary and its standby are healthy, and others are writing. A node starts. The standby answers it late, and meanwhile its link to the primary
+breaks, once. From then on the node says that the primary lacks rows, and serves nobody until an operator sends USE.
 
-Cause (read): a standby that is asked later is further on, so primary.answer.catchUp reads the primary's position again. If that fails,
-  "the first reading counts". Memory.observeFollower then stores AheadOf, which no later roll call clears for that run.
 Control: the link does not break.
 Found by a model testing faults under load.
 """

@@ -39,7 +39,9 @@ def case(site):
     standby.promote()
 
     assert until(lambda: all(standby.port in node.taken() or "lacks commits" in node.get("/readyz")[1] for node in (writer, idle)), 60), idle.get("/readyz")
-    expect(standby.port not in idle.taken() or standby.sql("SELECT FROM t WHERE v = 'last'"), "a node uses a server that lacks a row which another has confirmed")
+    expect(
+        standby.port not in idle.taken() or standby.sql("SELECT FROM t WHERE v = 'last'"), "a node uses a server that lacks a row which another has confirmed"
+    )
     if not CONTROL:
         idle.use(standby)
         writer.use(standby)  # its list of hosts differs

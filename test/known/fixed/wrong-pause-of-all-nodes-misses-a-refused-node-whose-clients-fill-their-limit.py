@@ -1,10 +1,7 @@
-"""As wrong-pause-of-all-nodes-misses-one-whose-own-login-is-refused, but the node's client is pinned (an advisory lock) and its role is at its connection limit.
-PAUSE ALL NODES succeeds, and that client goes on committing without end. The release has it too.
+"""The server refuses a node's own login. That node's client is pinned, and its role is at its connection limit, so no backend can read the order.
+PAUSE ALL NODES succeeds, and that client goes on committing without end.
 
 Control: the role has no connection limit, so that a stand-in can log in.
-Cause: Pool.StandIn (internal/upstream/pool/standin.go) needs a Lookup backend. If it gets none, the node neither reads the order nor shows itself, and still serves.
-Fix to consider: hold clients while no read of the order has succeeded for some seconds, or let each backend name its node.
-Shows by chance.
 Found by a model testing the fixes for pauses.
 """
 

@@ -1,10 +1,7 @@
 """`explain` exits with 0 and says "Merged" for the reads of a SERIALIZABLE role, or of one with a short statement_timeout. No node merges those.
+It says so too for a read that the role has no right to make.
 
-For a write of the same role it does name SERIALIZABLE. It also says "Merged" for a read that the role has no right to make.
-
-Control: the roles have no such defaults.
-Cause: `explainRead` in cmd/pgcarpool/explainread.go asks only convoy.Obstacle, which judges the text and the proof. The session's own conditions
-(internal/session/convoy.go) are left out.
+Control: the roles have no such defaults, and have the right.
 Found by a model testing the operator's tools.
 """
 
@@ -18,19 +15,23 @@ MERGED = 'pgcarpool_reads_total{outcome="merged"}'
 
 def case(site):
     server = site.postgres()
-    server.sql("CREATE TABLE t (id int PRIMARY KEY, v int)", "GRANT SELECT ON t TO PUBLIC")
+    server.sql("CREATE TABLE t (id int PRIMARY KEY, v int)", "CREATE ROLE readers", "GRANT SELECT ON t TO readers")
     node, wrong = site.proxy(server, "--convoy-from", 0), []  # so that all reads merge that can
-    for role, default in ("careful", "default_transaction_isolation = serializable"), ("hasty", "statement_timeout = '80ms'"):
-        server.sql(f"CREATE ROLE {role} LOGIN")
+    for role, change in (
+        ("careful", "ALTER ROLE careful SET default_transaction_isolation = serializable"),
+        ("hasty", "ALTER ROLE hasty SET statement_timeout = '80ms'"),
+        ("stranger", "REVOKE readers FROM stranger"),
+    ):
+        server.sql(f"CREATE ROLE {role} LOGIN IN ROLE readers")
         if not CONTROL:
-            server.sql(f"ALTER ROLE {role} SET {default}")
+            server.sql(change)
         status = subprocess.run([PGCARPOOL, "explain", "--upstream", server.url(role), READ], check=False, capture_output=True, timeout=60).returncode
         client, before = node.wire(role), node.count(MERGED)
         for i in range(300):
             client.send(Parse(READ), Bind(i), Execute(), SYNC).read()
         merged = node.count(MERGED) - before
         if (status == 0) != (merged > 0):
-            wrong.append(f"under {default} explain exits with {status}, and {merged:.0f} of 300 reads are merged")
+            wrong.append(f"after {change} explain exits with {status}, and {merged:.0f} of 300 reads are merged")
     expect(not wrong, "; ".join(wrong))
 
 
