@@ -24,7 +24,8 @@ func (a *attempt) authenticate(ctx context.Context, login backend.Login, console
 		defer a.realm.db.CheckConsole(login.User)()
 		remembered = a.realm.console.recall(login.User)
 	}
-	if remembered != nil && a.realm.db.Down() {
+	down := console && a.realm.db.Down()
+	if remembered != nil && down {
 		found, err := a.examine(ctx, remembered, login, allowed)
 		found.at = remembered.at
 		return found, err
@@ -41,6 +42,8 @@ func (a *attempt) authenticate(ctx context.Context, login backend.Login, console
 	live, err := a.realm.live.since(ctx, login, a.arrived)
 	if err != nil && remembered != nil { // the database has only just gone, or refuses the proxy's own login
 		return a.examine(ctx, secondOpinion{remembered, a.realm, err}, login, allowed)
+	} else if err != nil && console && !down && a.realm.db.Down() { // this very login has found the outage
+		return a.authenticate(ctx, login, console)
 	} else if err != nil {
 		return findings{}, err
 	}
