@@ -109,11 +109,11 @@ var errOvertaken = errors.New("a newer process of the node has taken over")
 
 // direct returns the processes that are of a version which takes no directives.
 func (n *node) direct(ctx context.Context, d directive) (deaf []int, _ error) {
+	defer time.AfterFunc(cancelLimit, func() { n.log.Warn("waiting for an older process, which may be stopped; see SHOW VERSION") }).Stop()
 	if n.leaderIsDeaf(ctx) {
 		return nil, nil
 	}
 	d.Term, d.Kin = n.term.Load(), n.process.Known()
-	defer time.AfterFunc(cancelLimit, func() { n.log.Warn("waiting for an older process, which may be stopped; see SHOW VERSION") }).Stop()
 	answers, err := upgrade.Ask[bool](ctx, n.process, upgrade.Question{Topic: followTopic, Others: true}, d)
 	for _, a := range answers {
 		switch {

@@ -105,4 +105,4 @@ each in its session, reading from its backend. We had looked for a parked row th
 
 `session-silence` should have ended those links after 30 s. With a sleep of 105 s they ended after 86 to 89 s. Inferred from that: the relay drops only what it receives, so it
 keeps resending a reply that was under way, and each copy counts as an acknowledgment. The gaps double, and the first of over 30 s begins after about 52 s.
-A node could count from its own first resend instead. We left that, since it changes no answer, and the manual states the longer wait.
+A node could count from its own first resend instead. It [now does](hang-statement-outlasts-session-silence-if-only-the-nodes-packets-are-lost.md).

@@ -47,6 +47,27 @@ type linkState struct {
 	quiet          time.Duration // since data last came
 	resending      bool          // a packet has been waiting too long for its acknowledgment, or a keepalive is
 	unread         int
+	lost           bool   // a packet is being resent, though the peer has room for it
+	acknowledged   uint64 // bytes in all
+}
+
+// loss is a time in which none of the node's packets gets through. The peer's may, and each of those counts as an acknowledgment.
+type loss struct {
+	since        time.Time
+	acknowledged uint64
+}
+
+// lostFor returns how long the present one has been seen.
+func (s *Socket) lostFor(state linkState, now time.Time) time.Duration {
+	switch last := s.loss.Load(); {
+	case !state.lost:
+		s.loss.Store(nil)
+	case last == nil || last.acknowledged != state.acknowledged:
+		s.loss.Store(&loss{now, state.acknowledged})
+	default:
+		return now.Sub(last.since)
+	}
+	return 0
 }
 
 // Resending reports whether the peer's packets have stopped.

@@ -39,6 +39,7 @@ type Socket struct {
 	reading sync.Mutex
 	ahead   []byte      // read from the link, and not yet by the user
 	stalled atomic.Bool // its buffer has been made small
+	loss    atomic.Pointer[loss]
 
 	peek    func(fd uintptr) // sets peekErr, and allocates nothing
 	peekErr error
@@ -93,7 +94,7 @@ func (s *Socket) Stalled() bool { return s.stalled.Load() }
 // Any goroutine may call it, a few times a second.
 func (s *Socket) Tend(silence time.Duration) (silent bool) {
 	state := readLinkState(s.raw)
-	if silent = state.unacknowledged > silence; !silent && state.unread >= leastStalled && state.quiet > silence/2 {
+	if silent = max(state.unacknowledged, s.lostFor(state, time.Now())) > silence; !silent && state.unread >= leastStalled && state.quiet > silence/2 {
 		s.readAhead()
 	}
 	return silent

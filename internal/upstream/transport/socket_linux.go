@@ -20,6 +20,7 @@ func readLinkState(socket syscall.RawConn) (state linkState) {
 			state.unacknowledged = time.Duration(info.Last_ack_recv) * time.Millisecond
 		}
 		state.resending = info.Retransmits > 0 || info.Probes > 0
+		state.lost, state.acknowledged = info.Retransmits > 0 && info.Unacked > 0 && info.Snd_wnd > 0, info.Bytes_acked
 		state.quiet = time.Duration(info.Last_data_recv) * time.Millisecond
 		state.unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ)
 	})
