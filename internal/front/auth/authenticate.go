@@ -40,11 +40,12 @@ func (a *attempt) authenticate(ctx context.Context, login backend.Login, console
 		}
 	}
 	live, err := a.realm.live.since(ctx, login, a.arrived)
-	if err != nil && remembered != nil { // the database has only just gone, or refuses the proxy's own login
+	switch {
+	case err != nil && remembered != nil: // the database has only just gone, or refuses the proxy's own login
 		return a.examine(ctx, secondOpinion{remembered, a.realm, err}, login, allowed)
-	} else if err != nil && console && !down && a.realm.db.Down() { // this very login has found the outage
+	case err != nil && console && !down && a.realm.db.Down(): // this very login has found the outage
 		return a.authenticate(ctx, login, console)
-	} else if err != nil {
+	case err != nil:
 		return findings{}, err
 	}
 	var judge authority = live
