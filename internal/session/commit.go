@@ -74,8 +74,9 @@ func (s *session) secure(checked bool) error {
 }
 
 // holdIdleTimer keeps the server from taking a client that awaits its reply for idle, unless it surely has no such timeout.
+// Behind a Query inside a pipeline, the Sync that restarts the timer could commit.
 func (s *session) holdIdleTimer() (restart func()) {
-	if s.env.IdleTimeout == 0 && s.txn.Idle() && !s.link.Work.Reach.Kinds.Has(plain.Settings|plain.AnySetting) {
+	if s.link.Work.Mixed || s.env.IdleTimeout == 0 && s.txn.Idle() && !s.link.Work.Reach.Kinds.Has(plain.Settings|plain.AnySetting) {
 		return func() {}
 	}
 	return s.link.HoldIdleTimer()
