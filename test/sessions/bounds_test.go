@@ -76,8 +76,8 @@ func lastDraw(texts []string) []string {
 
 // The runs ahead of the last may fail in its place, so only what is stored is compared.
 func pastTheRepeats(random *rand.Rand) []harness.Step {
-	runs := strings.Repeat("EXECUTE last;", 60+random.IntN(100))
-	return asQueries("SELECT nextval('ids')", "PREPARE last AS INSERT INTO notes (body) VALUES (lastval())",
+	runs := strings.Repeat(oneOf(random, "EXECUTE last;", "EXECUTE last; EXECUTE other;"), 60+random.IntN(1000))
+	return asQueries("SELECT nextval('ids')", "PREPARE other AS SELECT 1", "PREPARE last AS INSERT INTO notes (body) VALUES (lastval())",
 		runs+"SELECT nextval('ids'); EXECUTE last", "SELECT count(*), sum(body::int) FROM notes")
 }
 

@@ -2,6 +2,8 @@ package classify
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -82,12 +84,45 @@ func TestWritesAndFills(t *testing.T) {
 
 // A text of any length is summarised in memory that is small beside it.
 func TestRepeatsAreNotKept(t *testing.T) {
-	for _, unit := range []string{"end;", "insert into t values (1);", "execute p;", "savepoint a;", "select 1;", "select lastval();", "reset application_name;"} {
+	for _, unit := range []string{"end;", "insert into t values (1);", "execute p;", "execute p; execute q; execute r;", "begin; execute p; execute q; commit;", "savepoint a;", "select 1;", "select lastval();", "reset application_name;"} {
 		sql := "x;" + strings.Repeat(unit, 200_000)
 		s := classified(sql)
 		size := len(s.Commands)*int(unsafe.Sizeof(Command{})) + len(s.SequenceCalls)*int(unsafe.Sizeof(SequenceCall{}))
 		if size > len(sql) || s.Overflows != (unit == "reset application_name;") {
 			t.Errorf("%s: %d bytes for a text of %d; overflows: %v", unit, size, len(sql), s.Overflows)
+		}
+	}
+}
+
+// However a long text is thinned out, each name's first and last EXECUTE between two other commands are kept, in their order.
+func TestFirstAndLastExecutesAreKept(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var sql strings.Builder
+		var want []int
+		first, last := map[int]int{}, map[int]int{}
+		names, count := 1+random.IntN(30), 1+random.IntN(5000)
+		for i := range count + 1 {
+			if name := random.IntN(names); i < count && random.IntN(1000) > 0 {
+				fmt.Fprintf(&sql, "execute p%d;", name)
+				if _, met := first[name]; !met {
+					first[name] = i
+				}
+				last[name] = i
+				continue
+			}
+			sql.WriteString("deallocate x;")
+			want = append(slices.AppendSeq(slices.AppendSeq(want, maps.Values(first)), maps.Values(last)), i)
+			clear(first)
+			clear(last)
+		}
+		s := classified(sql.String())
+		var kept []int
+		for _, c := range s.Commands {
+			kept = append(kept, c.Index)
+		}
+		if s.Overflows || !slices.IsSorted(kept) || slices.ContainsFunc(want, func(i int) bool { return !slices.Contains(kept, i) }) {
+			t.Errorf("seed %d: overflows %v, kept %v, want %v", seed, s.Overflows, kept, want)
 		}
 	}
 }

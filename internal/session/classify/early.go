@@ -5,7 +5,7 @@ import "github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 // precedesSnapshot reports whether a statement fails, or loses its point, after its transaction's first query.
 func (c cursor) precedesSnapshot() bool {
 	if !c.is("set") && !c.is("begin") && !c.is("start") {
-		return c.is("lock")
+		return c.is("lock") || c.is("wait")
 	}
 	return c.finds("isolation") || c.finds("write") || c.finds("deferrable") || c.finds("snapshot") ||
 		c.finds("transaction_isolation") || c.finds("transaction_read_only") || c.finds("transaction_deferrable")

@@ -92,8 +92,10 @@ type scanner struct {
 	cursor
 	out     *Summary
 	dialect sqltext.Dialect
-	depth   int // 0 for a client's text, more inside a body
-	room    int // for commands
+	depth   int  // 0 for a client's text, more inside a body
+	room    int  // for commands
+	thinned int  // how many withoutRepeats has last left
+	crowded bool // half of the room has been in use
 
 	// Of the current statement.
 	head       cursor

@@ -167,6 +167,11 @@ func (c *Carrier) narrow(hasCounts func() bool) carry.Draws {
 			d.Narrow(rows[0])
 		}
 	}
+	if d.Blind() {
+		if rows, _ := c.Line.Ask(relay.Query{SQL: "SET LOCAL lock_timeout = 1; " + carry.AllSequencesSQL}); len(rows) > 0 {
+			d.Widen(rows[0][0])
+		}
+	}
 	return d
 }
 

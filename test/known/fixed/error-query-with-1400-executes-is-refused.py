@@ -1,11 +1,7 @@
 """One Query has 700 pairs of `EXECUTE add_order(..); EXECUTE add_line(..)`, as a script or psycopg2's execute_batch with a large page sends them.
-The node refuses all of it with 54000. Directly it runs. No page of the manual names this limit, and errors.md says "Raise the setting", of which there is none.
+The node refuses all of it with 54000. Directly it runs.
 
-Who meets it: a Query with over about 1,024 of PREPARE, DEALLOCATE, RESET, DISCARD, or EXECUTE of names that alternate.
 Control: 400 pairs.
-Cause: scanner.addCommand in internal/session/classify/command.go keeps roomFor(text) commands, and then sets Overflows, for which session.admit fails the request.
-It drops only an EXECUTE that repeats the one just before it.
-Fix to consider: keep the first and the last EXECUTE of each name between two other commands, or let such a Query pin its client. At least state the limit.
 Found by a model filling the node's bounds.
 """
 

@@ -3,16 +3,7 @@
 It gets 55000, "cannot wait for a standby LSN while holding locks", though the client has run nothing in that block.
 Directly it waits, and then reads the client's own write.
 
-Who meets it: clients that read their own writes on a standby, with PREPARE and both statements in one query, inside a block.
-
 Control: the two statements are two queries.
-
-Cause: the node gives a backend the statements that a Query executes ahead of that Query, within the client's block
-(internal/session/forward.go, admit, and giveStatements). That Parse locks the statement's tables and takes a snapshot.
-internal/session/classify/early.go, precedesSnapshot, knows that LOCK and SET TRANSACTION must come first, but not WAIT.
-
-Fix to consider: count WAIT among the statements that belong ahead of all that the node does in a block, and give a block's
-first request its statements before the deferred BEGIN.
 
 Found by a model testing transactions and PostgreSQL 19.
 """

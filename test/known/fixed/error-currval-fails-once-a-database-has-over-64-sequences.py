@@ -1,10 +1,7 @@
 """Each tenant has a sequence for its invoices, from which a proved trigger draws by a computed name. Behind an insert the client asks for
 currval('tenant_80.invoice_no'). That works for the first 64 sequences of the database, and gets 55000 for all others. The client is not pinned.
 
-Who meets it: a database with over 64 sequences, where a transaction draws from one by a computed name and then from another. It works in a small test database.
 Control: the tenant is the 20th.
-Cause: unnamedSQL in internal/session/carry/drawn.go looks for an unnamed draw only in the first fewSequences (64) rows of pg_sequence, and in lastval's.
-Fix to consider: select the sequences whose pages the backend has read, as NarrowingSQL does for the session's. That takes no lock.
 Found by a model filling the node's bounds.
 """
 

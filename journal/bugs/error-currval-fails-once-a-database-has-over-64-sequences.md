@@ -1,0 +1,15 @@
+# currval() failed once a database had over 64 sequences
+
+Case: error-currval-fails-once-a-database-has-over-64-sequences
+
+Found by a model filling the node's bounds.
+
+**How it showed.** A trigger drew from its tenant's sequence by a computed name. The client's `currval()` got 55000, unless that sequence was among the database's first 64.
+
+**Cause.** Each sequence that a probe tries costs a lock, so it tried only the first 64.
+
+**Fix.** The node asks which sequences' pages the backend has read, which takes no lock, and tries those. If the server may have begun its counts anew, it tries all, 64 in a transaction.
+
+**Cost.** One more round trip behind a transaction that draws by a computed name, in place of up to 64 tries. After such a transaction of a second or more, or without `track_counts`, one for each 64 sequences. Not timed.
+
+**Test.** The case, and `TestUnnamedDrawIsFoundAmongThousandsOfSequences`.
