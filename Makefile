@@ -11,7 +11,7 @@ PACKAGE_VERSION = $(shell echo '$(VERSION)' | sed -E 's/^v//; s/\+.*//; s/-([0-9
 # An archive has the manual alone, so its links to the journal and the code become text.
 UNLINK_SOURCE = sed -E -z -i 's,\[([^][]*)\]\((\.\./)?((journal|cmd|internal|scripts|test|\.ci)/[^)]*)\),\1 (in the source: `\3`),g'
 
-.PHONY: build demo soak test test-long test-versions test-affinity test-race race-units race-campaign test-drivers test-packaging test-patroni test-known test-checker lint dist clean
+.PHONY: build demo soak test test-long test-versions test-affinity test-defaults test-smallest test-race race-units race-campaign test-drivers test-packaging test-patroni test-known test-checker lint dist clean
 
 build:
 	$(GO_BUILD) -o bin/ ./cmd/...
@@ -44,6 +44,17 @@ test-versions:
 # The other suites run with backend-affinity off, so that clients meet on backends. This is the default's turn.
 test-affinity:
 	PGCARPOOL_BACKEND_AFFINITY=true $(GO_TEST) -skip '$(LONG)' ./test/sessions
+
+# The comparisons with direct connections, under the users' limits. The campaigns of test-long have those too.
+COMPARISONS = ^(TestScripts|TestRandomSessions|TestSessionIsFollowedPastItsBounds|TestCrowdOverflowsEachCache)$$
+test-defaults:
+	PGCARPOOL_TEST_USERS_LIMITS=1 $(GO_TEST) -run '$(COMPARISONS)' ./test/sessions
+
+# Those and a campaign, with each cache and room at its smallest. An upgrade takes two processes, of four backends each.
+SMALLEST = env $(shell cat test/harness/smallest.env)
+test-smallest:
+	$(SMALLEST) $(GO_TEST) -run '$(COMPARISONS)' ./test/sessions
+	$(SMALLEST) PGCARPOOL_MAX_BACKENDS=8 $(GO_TEST) -run '^TestShortCampaign$$' ./test/campaigns
 
 # Needs a C compiler. A node that finds a race goes on, and leaves a report.
 RACE = $(CURDIR)/bin/race

@@ -80,3 +80,25 @@ A second pass through those sections brought back 5 KB: each limit that could hu
 - Failover left the page on backends, since sizing a pool and replacing a primary are different tasks.
 - "Login" meant both an act and a pair of database and role. The pair is now a *pool*, as in PgBouncer.
 - Where `explain` or `check` names a cause with its remedy, the manual lists only the common ones.
+
+## Promises that came back
+
+A model that listed the promises found fourteen which the second cut had dropped, and seven places where pages disagreed. Each was held against a test or a run before it was written again.
+
+| Promise | Shown by |
+|---|---|
+| A later insert gets a later ID | The independent check of the promises |
+| An idle backend's end goes unnoticed | `TestIdleBackendsTerminated` |
+| A drain exits with 0 | `TestDrainLetsATransactionFinish` |
+| Errors are exact in every field | The comparisons of `test/merging` |
+| `no-merge` reaches through calls and triggers; `check` runs beside a node | One run on PostgreSQL 18 |
+| A section's console steers only it | `test/operation/upstreams_test.go` |
+| Writes on replication connections are durable | `TestWriteOnAReplicationConnectionIsDurableBeforeItsSuccess` |
+| `pg_dump --jobs` | `TestParallelDumpWorksWithDefaultSettings` |
+| No weaker method after a failed look-up | `TestFailedLookupNeverWeakensTheMethod` |
+| A pooler is refused | `TestPoolerIsRefusedAsTheUpstream` |
+
+Three are not stated again, since no test shows them as they were worded: a renewed certificate within a second, that message memory is fair and returned, and that none of the node's own queries runs a lesser role's code.
+
+Where pages disagreed, the narrower one was the true one each time. An operator can make a write uncertain, a blocked row holds its batch for a moment, and a host name's new address reaches logins late.
+The manual no longer links to [the fine print](fine-print.md). What a user can act on has moved from there.

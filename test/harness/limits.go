@@ -2,6 +2,7 @@ package harness
 
 import (
 	_ "embed"
+	"os"
 	"strings"
 	"testing"
 )
@@ -12,6 +13,9 @@ var patientLimits = strings.Fields(patientEnv)
 
 //go:embed patient.env
 var patientEnv string // test/known reads it too
+
+// UsersLimits gives every Proxy the users' limits. It suits tests that compare answers, and cannot demand that a row merges.
+var UsersLimits = os.Getenv("PGCARPOOL_TEST_USERS_LIMITS") != ""
 
 // noPredecessor spares the first PAUSE of a Proxy's first start its wait for a killed node's statements.
 const noPredecessor = "PGCARPOOL_ORPHAN_WAIT=0s"

@@ -85,7 +85,7 @@ func (p *Proxy) Start(t testing.TB) {
 	log, err := os.OpenFile(p.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	Must(t, err)
 	cmd := exec.Command(cmp.Or(p.Path, Binary(t)), p.Args...)
-	if cmd.Env = slices.Concat(os.Environ(), []string{"XDG_STATE_HOME=" + filepath.Dir(p.logPath)}, p.Env); !p.DefaultLimits {
+	if cmd.Env = slices.Concat(os.Environ(), []string{"XDG_STATE_HOME=" + filepath.Dir(p.logPath)}, p.Env); !p.DefaultLimits && !UsersLimits {
 		cmd.Env = slices.Concat(patientLimits, cmd.Env)
 		if p.cmd == nil {
 			cmd.Env = slices.Insert(cmd.Env, 0, noPredecessor)

@@ -219,7 +219,7 @@ func (p player) exchange(t *testing.T, l line, step harness.Step) {
 	if want.Failed() != l.fails && !l.anyAnswer {
 		t.Fatalf("%v: the script is wrong about the server, which says:\n%v", l, want)
 	}
-	if !l.merges {
+	if !l.merges || harness.UsersLimits {
 		if got := c.proxied.Do(step); l.instead == "" || !strings.Contains(got.String(), l.instead) {
 			p.same(t, l, want, got)
 		}
