@@ -23,6 +23,9 @@ func (s *session) vetMembership(fresh bool) error {
 	if s.client.Watch == nil || !fresh || s.in.NextIs(wire.MsgTerminate) || s.link == nil && s.m.pool.Down() {
 		return nil
 	}
+	if s.link != nil {
+		s.link.CaughtUp = true // a cancel meanwhile finds the backend idle
+	}
 	switch revoked, err := s.client.Watch.Revoked(s.ctx, s.link != nil); {
 	case revoked:
 		return sqlerr.Killed()
