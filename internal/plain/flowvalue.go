@@ -17,7 +17,12 @@ var (
 	clockWords = setOf("current_timestamp", "current_time", "localtime", "localtimestamp")
 	// keepers give a time as they get it, or only look like calls.
 	keepers = setOf("coalesce", "nullif", "greatest", "least", "timezone", "min", "max", "row", "array", "unnest", "cast", "values", "exists",
-		"any", "all", "in", "not", "as", "using", "over", "filter", "materialized", "lateral", "distinct", "return", "between", "make_interval")
+		"any", "all", "in", "not", "as", "using", "over", "filter", "materialized", "lateral", "distinct", "return", "between", "make_interval",
+		"to_json", "to_jsonb", "row_to_json", "json_build_object", "jsonb_build_object", "json_build_array", "jsonb_build_array", "hstore")
+	// ignorers give nothing of their arguments.
+	ignorers = setOf("pg_notify", "array_length", "cardinality", "json_typeof", "jsonb_typeof")
+	// wholeTypes take a time whole, or not at all.
+	wholeTypes = setOf("text", "json", "jsonb", "record", "smallint", "int", "integer", "bigint", "boolean", "uuid")
 	// cutters keep only what their unit, stride or format says.
 	cutters = setOf("date_trunc", "date_bin", "time_bucket", "date_part", "extract", "to_char")
 	idMaker = regexp.MustCompile(`^(nextval|gen_random_uuid|uuidv[47]|uuid_generate_v[147](mc)?)$`)
@@ -37,14 +42,12 @@ func (f *flow) sides(c cursor) (out origins, right int) {
 	side, term := 0, 0 // where that side's strands begin, and the last operand's
 	for first := c.tok.Start; !c.done(); {
 		switch word, next := wordAt(&c), len(out); {
+		case f.isTypedRow(c):
+			term, out = next, append(out, f.takeTypedRow(&c)...)
 		case word == "(" || word == "[":
 			c.advance()
-			inside := c.takeUntil()
-			term, out = next, append(out, f.read(inside, false)...)
+			term, out = next, append(out, f.read(c.takeUntil(), false)...)
 			c.advance()
-			if items, _ := inside.split(","); word == "(" && len(items) > 1 && !inside.startsQuery() && c.take("::") { // a row keeps its fields
-				c.takeName()
-			}
 		case word == "case":
 			c.advance()
 			term, out = next, append(out, f.arms(c.takeOperand())...)
@@ -95,6 +98,33 @@ func (f *flow) sides(c cursor) (out origins, right int) {
 	right = min(side, len(out))
 	out[right:].via(through)
 	return out, right
+}
+
+// isTypedRow reports whether c begins with a row whose fields' names are known, as in (1, now())::spec.
+func (f *flow) isTypedRow(c cursor) bool {
+	if c.take("row"); !c.is("(") || c.next().startsQuery() {
+		return false
+	}
+	items := c.takeList()
+	return len(items) > 1 && c.take("::") && len(f.columnsOf(lastOf(c.takeName()))) == len(items) && !slices.ContainsFunc(items, isSpread)
+}
+
+// takeTypedRow passes one. Its fields go on under their names.
+func (f *flow) takeTypedRow(c *cursor) (fields origins) {
+	c.take("row")
+	items := c.takeList()
+	c.take("::")
+	for i, field := range f.columnsOf(lastOf(c.takeName())) {
+		o := f.read(items[i], false)
+		if !field.keepsTime() {
+			o.via(cut)
+		}
+		f.define(spring{aName, field.name}, o)
+		f.define(spring{aField, field.name}, o)
+		fields = append(fields, from(aField, field.name)...)
+	}
+	f.rowFields = append(f.rowFields, fields...)
+	return fields
 }
 
 // takeFewMillis passes a product that is known to be below a second, such as 5 * interval '1 ms'.
@@ -180,7 +210,7 @@ func (f *flow) takeRoundedNow(c *cursor) bool {
 // keepsTime reports whether c begins with a type that keeps the microseconds of a time.
 func keepsTime(c cursor) bool {
 	name := lastOf(c.takeName())
-	return (name == "timestamp" || name == "timestamptz") && (!c.is("(") || c.next().isFullPrecision())
+	return wholeTypes[name] || (name == "timestamp" || name == "timestamptz") && (!c.is("(") || c.next().isFullPrecision())
 }
 
 // isFullPrecision reports whether the token is the number of digits that a time has after its seconds.
@@ -262,6 +292,8 @@ func (f *flow) name(c *cursor) origins {
 		return origins{{spring: argumentOf(f.body.name, name)}}
 	case f.body.arguments[parts[0]]:
 		return origins{{spring: argumentOf(f.body.name, parts[0])}, {spring: spring{aName, name}}}
+	case len(parts) > 1 && f.defined[spring{aName, parts[0]}] != nil: // a field of a variable
+		return slices.Concat(from(aName, name), from(aName, parts[0]))
 	}
 	return from(aName, name)
 }
@@ -286,7 +318,7 @@ func (f *flow) call(c *cursor, name string) origins {
 		return from(theClock, "")
 	case clocks[name], clockWords[name]:
 		return from(theClock, "").via(cut)
-	case long, name == "date":
+	case long, name == "date", ignorers[name]:
 		return nil
 	case idMaker.MatchString(name):
 		return from(newID, "")

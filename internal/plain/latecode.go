@@ -30,7 +30,7 @@ type lateJudge struct {
 }
 
 func newLateJudge(v *Verdict, closed bool) *lateJudge {
-	j := &lateJudge{verdict: v, closed: closed, flow: flow{defined: map[spring]origins{}, named: wordSet{}, called: wordSet{}, into: wordSet{}, rounded: wordSet{}, listed: setOf(star), deleted: wordSet{}, own: wordSet{}}}
+	j := &lateJudge{verdict: v, closed: closed, flow: flow{defined: map[spring]origins{}, named: wordSet{}, called: wordSet{}, into: wordSet{}, unpacked: map[string]origins{}, rounded: wordSet{}, listed: setOf(star), deleted: wordSet{}, own: wordSet{}}}
 	for _, o := range v.objects {
 		if len(o.relations) > 0 && !slices.ContainsFunc(j.tables, func(other *object) bool { return slices.Equal(other.relations, o.relations) }) {
 			j.tables = append(j.tables, o)
@@ -41,7 +41,20 @@ func newLateJudge(v *Verdict, closed bool) *lateJudge {
 			}
 		}
 	}
+	j.columnsOf = j.columnsNamed
 	return j
+}
+
+func (j *lateJudge) columnsNamed(name string) (columns []column) {
+	for _, o := range j.tables {
+		if slices.ContainsFunc(o.relations, func(r relation) bool { return r.Name == name }) {
+			if columns != nil || len(o.relations) > 1 {
+				return nil
+			}
+			columns = slices.SortedFunc(slices.Values(o.layout.columns), func(a, b column) int { return a.number - b.number })
+		}
+	}
+	return columns
 }
 
 func (j *lateJudge) risk(d sqltext.Dialect, texts []Text) *Risk {

@@ -16,10 +16,17 @@ var direct = strand{spring: spring{kind: theDefault}, through: ^taint(0)}
 func (j *lateJudge) valuesOf(r *row, name string) []origins {
 	c, place := r.column(name)
 	values := slices.Concat(r.inserted[name], r.inserted[numbered(place)])
-	if (len(values) == 0 || r.renamed != nil) && r.inserted != nil {
-		values = slices.Concat(r.inserted[star], r.renamed, []origins{from(theDefault, "")})
+	for _, before := range r.newAfter {
+		if c.name == "" || r.renamed != nil {
+			values = append(values, from(newColumn, star))
+		} else if place > before {
+			values = append(values, from(newColumn, ordinal(place-before)))
+		}
 	}
-	return j.withDefault(r, c, values)
+	if (len(values) == 0 || r.renamed != nil || r.newAfter != nil) && r.inserted != nil {
+		values = slices.Concat(values, r.renamed, []origins{from(theDefault, "")})
+	}
+	return j.withDefault(r, c, slices.Concat(values, r.inserted[star]))
 }
 
 // withDefault puts a column's default, or else its domain's, in the places of DEFAULT.
@@ -87,7 +94,11 @@ func (j *lateJudge) lands(r *row, name string, values []origins, seen followed) 
 // follow leads a value to the clock, and to the columns that are stamped.
 func (j *lateJudge) follow(r *row, o origins, through taint, seen followed) (all taint) {
 	for _, s := range o {
-		s.through |= through
+		if s.through&cut != 0 {
+			s.through |= through &^ loosely
+		} else {
+			s.through |= through
+		}
 		if j.steps++; seen[s] && s.kind != theClock && s.kind != aSpan || j.steps > maxSteps {
 			continue
 		}
@@ -102,6 +113,10 @@ func (j *lateJudge) follow(r *row, o origins, through taint, seen followed) (all
 			t = j.written(r, s.name, seen)
 		case aResult:
 			t = j.follow(r, j.defined[s.spring], s.through, seen)
+		case aField:
+			if s.through&loosely == 0 {
+				t = j.follow(r, j.defined[s.spring], s.through, seen)
+			}
 		case anArgument:
 			if t = j.follow(r, j.defined[s.spring], s.through, seen); t == 0 && !strings.ContainsAny(s.name, "#*") {
 				t = spanned
@@ -119,7 +134,7 @@ func (j *lateJudge) follow(r *row, o origins, through taint, seen followed) (all
 		case newID, theDefault:
 		}
 		if all |= t; t&clocked != 0 {
-			all |= s.through
+			all |= s.through &^ loosely
 		}
 	}
 	return all
@@ -131,6 +146,9 @@ func (j *lateJudge) followName(r *row, s strand, seen followed) taint {
 	if !seen[direct] {
 		if others = j.followLoose(r, s.through, seen); j.listed[s.name] {
 			others |= j.follow(r, j.aliased, s.through, seen)
+		}
+		if others |= j.follow(r, j.unpacked[s.name], s.through, seen); j.listed[s.name] || j.into[s.name] {
+			others |= j.follow(r, j.rowFields, s.through, seen)
 		}
 		if j.returns {
 			others |= j.written(r, s.name, seen)
@@ -159,7 +177,7 @@ func (j *lateJudge) followLoose(r *row, through taint, seen followed) taint {
 		return 0
 	}
 	seen[all] = true
-	return j.follow(r, j.loose, through, seen)
+	return j.follow(r, j.loose, through|loosely, seen)
 }
 
 func (j *lateJudge) isColumn(name string) bool {
@@ -174,7 +192,7 @@ func (j *lateJudge) written(own *row, name string, seen followed) (all taint) {
 			continue
 		}
 		for _, c := range r.columns {
-			if name == star || name == c.name || isOwn && name == numbered(c.number) {
+			if name == star || name == c.name || isOwn && name == numbered(c.number) || r.fires && r.isAt(c, name) {
 				if all |= j.inserts(r, c.name, seen); r.fires || j.returns || isOwn {
 					all |= j.updates(r, c.name, seen)
 				}

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
@@ -36,7 +34,6 @@ type row struct {
 
 func (j *lateJudge) judge() (found *Risk) {
 	j.pairWrites()
-	j.findRounded()
 	note := func(r *row, risk Risk, rest []string) {
 		if risk.table = r.table; found != nil || len(j.writes) > 1 || !r.agreeIn(rest, &risk) {
 			risk.Slack = 0
@@ -98,22 +95,6 @@ func (j *lateJudge) isClock(o origins) bool {
 		o = j.defined[o[0].spring]
 	}
 	return len(o) == 1 && o[0].kind == theClock
-}
-
-// findRounded adds the variables with %TYPE, unless their columns are known to keep a time.
-func (j *lateJudge) findRounded() {
-	for _, like := range j.typedLike {
-		known := false
-		for _, o := range j.tables {
-			if slices.ContainsFunc(o.relations, func(r relation) bool { return r.Name == like.table }) {
-				c, _ := o.layout.column(like.column)
-				if known = c.sort == "" && (c.given == pgtype.TimestampOID || c.given == pgtype.TimestamptzOID); !known {
-					break
-				}
-			}
-		}
-		j.rounded[like.variable] = j.rounded[like.variable] || !known
-	}
 }
 
 // skipsUnder reports whether the write itself may pass over a duplicate under a key.

@@ -3,6 +3,9 @@ package plain
 import (
 	"slices"
 	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
@@ -23,6 +26,11 @@ type column struct {
 	identity, generated bool
 	given               uint32 // its type
 	ownType             uint32 // 0 if that is built in
+}
+
+// keepsTime reports whether it takes a time whole, or not at all. A cast to a row may cut a text of limited length.
+func (c column) keepsTime() bool {
+	return c.sort == "" && c.ownType == 0 && c.given != pgtype.VarcharOID && c.given != pgtype.BPCharOID && c.given != pgtype.TimestampArrayOID && c.given != pgtype.TimestamptzArrayOID
 }
 
 type uniqueKey struct {
@@ -71,6 +79,20 @@ func (l *layout) has(kind catalog.Kind) bool {
 
 // numbered stands for the name of a column of which only the number or the place is known.
 func numbered(n int) string { return "#" + strconv.Itoa(n) }
+
+// ordinal stands for the name of the column at some place of NEW, from 1.
+func ordinal(n int) string { return "@" + strconv.Itoa(n) }
+
+// isAt reports whether name is such a one, and stands for c.
+func (l *layout) isAt(c column, name string) bool {
+	if !strings.HasPrefix(name, "@") {
+		return false
+	}
+	_, place := l.column(c.name)
+	return name == ordinal(place) || slices.ContainsFunc(l.columns, func(other column) bool {
+		return other.table != c.table && other.name == c.name && other.number != c.number
+	})
+}
 
 // column returns one, which is zero if it is not known, and its place from 1.
 func (l *layout) column(name string) (found column, place int) {

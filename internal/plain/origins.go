@@ -2,7 +2,7 @@ package plain
 
 import "slices"
 
-// taint is a set of things that a value may be made of. All but the last three say what has become of the clock.
+// taint is a set of things that a value may be made of. All but the last four say what has become of the clock.
 type taint uint16
 
 const (
@@ -15,6 +15,7 @@ const (
 	stored          // the old value of a column that the write stamps
 	spanned         // a value that may be a second or more, and is neither of those times
 	backwards       // such a value that is known to be negative
+	loosely         // it is asked about only since it is loose, and has not been cut since
 )
 
 // shift returns on which side of the clock a value lies: -1, 0 or 1.
@@ -45,6 +46,7 @@ const (
 	anUncalled            // any argument of a function, if no call of it has been seen
 	aResult               // of one of the database's own functions, by its name or OID
 	anAlias               // the value goes on under that name
+	aField                // of a row whose type is known. It goes on under its name too
 	aSpan                 // a constant or a client's parameter
 	newID                 // a draw or a random UUID
 	theDefault            // of the column that the value goes to

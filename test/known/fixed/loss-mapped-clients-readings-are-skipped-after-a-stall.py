@@ -27,7 +27,13 @@ def stall(site, server, link):
         holder = server.wire()
         holder.must("BEGIN; LOCK pg_auth_members")
         return holder.close
-    pids = [int(pid) for (pid,) in server.sql("SELECT pid FROM pg_stat_activity WHERE usename = 'postgres' AND backend_type = 'client backend' AND application_name <> 'case'", application_name="case")]
+    pids = [
+        int(pid)
+        for (pid,) in server.sql(
+            "SELECT pid FROM pg_stat_activity WHERE usename = 'postgres' AND backend_type = 'client backend' AND application_name <> 'case'",
+            application_name="case",
+        )
+    ]
 
     def wake():
         for pid in pids:
