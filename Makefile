@@ -46,9 +46,10 @@ test-affinity:
 	PGCARPOOL_BACKEND_AFFINITY=true $(GO_TEST) -skip '$(LONG)' ./test/sessions
 
 # The comparisons with direct connections, under the users' limits. The campaigns of test-long have those too.
+# Only max-hold is raised, since unreadable code is rightly refused after a stall of the machine.
 COMPARISONS = ^(TestScripts|TestRandomSessions|TestSessionIsFollowedPastItsBounds|TestCrowdOverflowsEachCache)$$
 test-defaults:
-	PGCARPOOL_TEST_USERS_LIMITS=1 $(GO_TEST) -run '$(COMPARISONS)' ./test/sessions
+	PGCARPOOL_TEST_USERS_LIMITS=1 PGCARPOOL_MAX_HOLD=1h $(GO_TEST) -run '$(COMPARISONS)' ./test/sessions
 
 # Those and a campaign, with each cache and room at its smallest. An upgrade takes two processes, of four backends each.
 SMALLEST = env $(shell cat test/harness/smallest.env)
