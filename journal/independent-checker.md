@@ -10,6 +10,8 @@
 |---|---|
 | 57014 with no cancel | [The client had been killed](bugs/error-killed-client-is-told-of-a-cancel.md) |
 | 08007 after a cancel or a timeout at a commit | [The wait was given up](bugs/error-operators-cancel-of-a-waiting-commit-makes-its-batch-uncertain.md). One seed had 366 of those before the fix, and none after |
+| A login got 57P03 amid cancels | [Its backend had been cancelled as it started](bugs/error-operators-cancel-of-a-starting-backend-refuses-a-login.md) |
+| A row had a time 1.8 s after its arrival, in a crash | Its session had first waited to settle a doubt about a lost backend. That was [mended for another such wait](bugs/loss-mapped-clients-readings-are-skipped-after-a-stall.md) |
 | A node asks for `USE` though all hosts answer | [Positions were compared across timelines](bugs/hang-node-that-has-missed-a-failover-and-its-return-asks-for-the-operator.md) |
 
 ## The checker was wrong
@@ -21,4 +23,5 @@
 | Commits, or 08007 at a restart, during `PAUSE ALL NODES` | Another fault had sent a plain `RESUME`, which frees that node, as the manual says | The order counts for a node until such a `RESUME` is sent. A restart is then a crash for that node |
 | 08007 for `CREATE TEMP TABLE` after a cancel | It commits, and waits for the standby | It counts as any other commit's 08007 there |
 | 40001 on a borrowed backend, without `-lend` | Code that could reset a setting no longer keeps a whole database from lending | In a fault it is a known bug with any flags |
+| 55000 for a setting that was never set | The manual has since stated that limit, for a session whose transaction has met a migration | It is a known bug for such a session, and still a violation for any other |
 | In `migrations`, a prepared insert stored a domain's present default, and the direct one its former | PostgreSQL keeps a plan across `ALTER DOMAIN .. DEFAULT`, until anything has it planned again. Seed 3 comes to that after 148 migrations, which a busy machine may not reach | The answer after `DISCARD PLANS` is right too |

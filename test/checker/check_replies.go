@@ -151,12 +151,26 @@ func (c *checker) checkFailure(a *action, s *step) {
 	if swept := c.Swept[number(strings.Trim(s.Command, "COMIT PREAD'"))]; a.Kind == "finish" && swept > 0 && swept < s.Done && (symptom == "42704" || symptom == "55000") {
 		return
 	}
-	if symptom == "40001" {
+	switch {
+	case symptom == "40001":
 		c.checkRetry(a, s, own)
 		c.checkGoesOn("P19", a, s, killed)
-	} else if !c.checkCancel(a, s, symptom, own) {
+	case symptom == "55000" && strings.Contains(s.Message, "may have lost a setting") && c.metMigration(a):
+		c.known("P41", a, "55000 for an unset setting, after a migration")
+		c.checkGoesOn("P19", a, s, killed)
+	case !c.checkCancel(a, s, symptom, own):
 		c.checkLoss(a, s, symptom, own, elsewhere)
 	}
+}
+
+// metMigration reports whether definitions may have changed during an earlier action of the session.
+func (c *checker) metMigration(a *action) bool {
+	for earlier := a.previous; earlier != nil; earlier = earlier.previous {
+		if own, _ := c.faultsDuring(earlier, &step{Since: earlier.Steps[0].Sent, Done: earlier.last().Done}); slices.Contains(own, "ddl") {
+			return true
+		}
+	}
+	return false
 }
 
 // isKilled reports whether one of the faults may have ended the node's process.

@@ -22,14 +22,14 @@ func (d *Dialer) DialAt(ctx context.Context, address string, login Login, kind K
 	return d.dialDurably(login, kind, params, func(params settings.Set) (*Conn, error) { return d.dialHost(ctx, t, h, login, kind, params, vet) })
 }
 
-// cancelledLogins bounds the tries of the proxy's own login, whose failure would start an outage.
+// cancelledLogins bounds the tries of a login. A cancel that hits one was meant for no client.
 const cancelledLogins = 5
 
 func (d *Dialer) dialHost(ctx context.Context, t *target, h host, login Login, kind Kind, params settings.Set, vet func(*Conn) error) (*Conn, error) {
 	dialIn := func(t *target, login Login) (*Conn, error) {
 		return d.tryRoutes(t, h, func(h host) (c *Conn, err error) {
 			for range cancelledLogins {
-				if c, err = d.dialRoute(ctx, t, h, login, kind, params, vet); kind != Own || !wire.HasCode(err, wire.CodeCancelled) {
+				if c, err = d.dialRoute(ctx, t, h, login, kind, params, vet); !wire.HasCode(err, wire.CodeCancelled) {
 					break
 				}
 			}
