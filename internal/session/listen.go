@@ -107,6 +107,7 @@ func (s *session) settleChannels() error {
 	listed, err := b.List()
 	switch {
 	case err == nil && (s.listensAlone() || b.Lent == nil && s.hubIsShutOut(listed)):
+		s.m.hub.Forgo(s.client.Login) // which would take the next place that comes free
 		s.keepChannels(listed)
 	case err == nil:
 		h := listen.Handover{Backend: b, Client: &s.listener, Pending: &s.out, Flush: s.Flush, Listen: s.listenForGood, Pin: s.pinUnmarked}

@@ -19,6 +19,10 @@ const linger = 2 * time.Second
 // A role is known by its OID too, since a name can pass to another.
 type feedKey struct{ database, user, identity string }
 
+func keyOf(login backend.Login) feedKey {
+	return feedKey{login.Database, login.User, login.Defaults.Identity()}
+}
+
 // feed is a shared backend and what it listens on. Its fields are guarded by hub.mu.
 //
 // Requests go to the backend in order, and each is answered by one ReadyForQuery, before which the server sends
@@ -80,7 +84,7 @@ func (r *request) wait(ctx context.Context) error {
 
 // feed returns the feed for a client, and starts one under the client's login if there is none.
 func (h *Hub) feed(login backend.Login) *feed {
-	key := feedKey{login.Database, login.User, login.Defaults.Identity()}
+	key := keyOf(login)
 	if f := h.feeds[key]; f != nil {
 		return f
 	}

@@ -83,6 +83,15 @@ func (h *Hub) Subscriber(login backend.Login, serverEncoding string, wake func()
 	return &Subscriber{hub: h, login: login, serverEncoding: serverEncoding, wake: wake}
 }
 
+// Forgo gives up a login's shared backend, or the wait for it, unless some client listens there.
+func (h *Hub) Forgo(login backend.Login) {
+	h.mu.Lock()
+	defer h.unlock()
+	if f := h.feeds[keyOf(login)]; f != nil && len(f.members) == 0 {
+		f.retire()
+	}
+}
+
 // Close gives back the hub's backends. Clients that still listen are told that they were lost.
 func (h *Hub) Close() {
 	h.mu.Lock()
