@@ -19,6 +19,17 @@ Two forms stay open, since to refuse them would fail ordinary work. That was jud
 | A function computes the name that it reads (`loss-setting-of-a-definition-that-comes-and-goes-is-read-by-a-computed-name`) | Each user of a helper such as `current_setting('request.jwt.claim.' \|\| name)`, after each migration |
 | What comes and goes is part of a relation, as a view or a policy is, or a relation changes at the same time. No statement has read the name before | Any client whose transaction overlaps an `ANALYZE`, which looks the same to the check |
 
+### Only a change that it has overlapped
+
+Point 2 first went by when the node or the backend *learnt* of a change. So a client that logged in long after a migration was put in doubt, and so was one behind a job that had made its backend forget all definitions.
+
+Only what goes between a transaction's start and its sweep can be missed. So each mark now also sets the witnesses of functions and operators, which costs two cached look-ups at most each 400 ms on a backend.
+Behind the sweep of a transaction that has met a change, the backend is asked whether it still has those and the one of relations. If so, the change was older, and there is no doubt.
+
+A change in the 400 ms between a mark and a transaction counts as overlapping. Domains have no private witness, so where one is involved the doubt stays as it was.
+
+With that we looked again at refusing names that a function computes. On a busy node each backend's mark is always that recent, so each deployment would still leave some clients refused for good. That form stays open.
+
 ## A function's literal
 
 `wrong-function-reads-its-literals-anew` stays open. Without a pin, another backend would have to read the literal under the old zone. Each of these was run on PostgreSQL 18 under UTC, ahead of a call under `Asia/Tokyo`:

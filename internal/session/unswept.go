@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -15,15 +16,28 @@ import (
 type unswept struct {
 	since plain.Moment // zero if nothing may be lost
 	swept []string     // the names that each sweep since then has asked for
-	due   bool         // the present transaction has met such a change
+	met   plain.Moment // the beginning of a transaction that has met a change, until its sweep
+	sure  bool         // no witness could show that the change was before that
 }
 
-// take follows a sweep.
-func (u *unswept) take(names []string) {
-	if u.due && u.since == 0 { // later sweeps ask for more, but on another backend
-		u.since, u.swept = plain.Now(), names
+// noteChangedCode follows the review of a transaction. outdated says that it has run code by a proof whose definitions have changed.
+func (s *session) noteChangedCode(outdated bool) {
+	u, c := &s.unswept, &s.link.Check
+	if !outdated && c.CodeMovedAt <= c.Began() {
+		return
 	}
-	u.due = false
+	hasDomains := func(v *plain.Verdict) bool { return len(v.Domains) > 0 }
+	u.sure = u.sure || c.ChecksMovedAt > c.Began() || outdated && slices.ContainsFunc(s.link.Work.Reach.Verdicts, hasDomains)
+	u.met = cmp.Or(u.met, c.Began())
+}
+
+// noteSwept follows a sweep. If the change came before the transaction, that has run only definitions that are still there to be searched.
+func (s *session) noteSwept(names []string, searched bool) {
+	u, c := &s.unswept, &s.link.Check
+	if u.met != 0 && u.since == 0 && (u.sure || !searched || u.met != c.Began() || !c.WasUndisturbed(s.catalog.Database)) {
+		u.since, u.swept = plain.Now(), names // later sweeps ask for more, but on another backend
+	}
+	u.met, u.sure = 0, false
 }
 
 // mayMiss reports whether a statement may read such a setting. Functions commonly compute a name from their arguments, and would

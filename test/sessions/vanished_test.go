@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
@@ -169,4 +170,31 @@ func TestDefinitionsComeAndGoUnderLoad(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only code that goes while a transaction runs can have made a setting that its sweep misses.
+func TestChangeBetweenTransactionsPutsNoClientInDoubt(t *testing.T) {
+	t.Parallel()
+	const schema = `CREATE TABLE t AS SELECT 1 AS n; GRANT ALL ON t TO app; CREATE FUNCTION step() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'; CREATE TRIGGER touch BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION touch()`
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := harness.StartPostgres(t, localpg.Options{Install: install, Settings: map[string]string{"fsync": "off", "autovacuum": "off"}})
+		s := stageWith(t, pg, schema)
+		admin, c := s.behind.As(pg.Admin().User, "").Dial(t), s.proxied.Dial(t)
+		for n, change := range []string{
+			"ALTER TABLE t ADD more int", "CREATE OR REPLACE FUNCTION step() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 2; END'",
+			"CREATE FUNCTION passing() RETURNS int RETURN 1; DROP FUNCTION passing", "CREATE OPERATOR @# (RIGHTARG = int, FUNCTION = int4um)",
+			"CREATE TRIGGER again BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION touch()",
+			"DO $$BEGIN FOR i IN 1..200 LOOP CREATE TEMP TABLE x (a int PRIMARY KEY, b text); DROP TABLE x; END LOOP; END$$",
+		} {
+			c.MustQuery(t, "UPDATE t SET n = n + step()")
+			c.MustQuery(t, ";") // answered once its backend is free
+			admin.MustQuery(t, change)
+			time.Sleep(time.Second) // for which a backend's mark may serve
+			c.MustQuery(t, "UPDATE t SET n = n + step()")
+			if replies := c.Query(fmt.Sprintf("SELECT current_setting('app.new%d', true)", n)); replies.Failed() {
+				t.Fatalf("after %s:\n%v", change, replies)
+			}
+		}
+	})
 }

@@ -21,8 +21,20 @@ func (c *Checker) mayLook() bool { return time.Since(c.refusedAt) >= schema.Forb
 
 // QuietSince asks an idle backend since when no relation has changed. A loss shows at the next exchange.
 func (c *Checker) QuietSince(db *schema.Database) plain.Moment {
-	c.look(db)
+	before := c.quietSince
+	if c.look(db); c.quietSince != before { // the backend may have forgotten the witnesses of its mark too
+		c.markedAt = -markLife
+	}
 	return c.quietSince
+}
+
+// WasUndisturbed asks an idle backend whether no function, operator or relation has changed since before the transaction.
+func (c *Checker) WasUndisturbed(db *schema.Database) bool {
+	if c.QuietSince(db) >= c.began {
+		return false
+	}
+	rows, err := c.Line.Ask(relay.Query{SQL: lease.ChangedMeanwhileSQL(true, nil), Catalog: true})
+	return err == nil && len(rows) == 0
 }
 
 // look asks whether a relation has changed since the last look, and returns the backend's reads of all else.
@@ -100,7 +112,9 @@ func (c *Checker) stampsHold(db *schema.Database, others lease.Reads, asciiSafe 
 		c.Execute(lease.Stamp, relay.Asked(), args...)
 	})
 	if len(rows) > 0 && rows[0][len(c.stamps)] == "f" {
-		c.CodeMovedAt = plain.Now()
+		if c.CodeMovedAt = plain.Now(); lease.AsksForDomains(args) {
+			c.ChecksMovedAt = c.CodeMovedAt
+		}
 	}
 	return len(rows) > 0 && c.stamps.Take(args, rows[0])
 }

@@ -68,6 +68,9 @@ const WitnessesSQL = `SELECT pg_catalog.count(*), pg_catalog.concat('SELECT WHER
 pg_catalog.string_agg(pg_catalog.concat('NULL::', pg_catalog.format_type(oid, NULL), ' IS NULL AND '), ''), 'false')
 FROM pg_catalog.pg_type WHERE oid OPERATOR(pg_catalog.=) ANY (%s) AND pg_catalog.has_schema_privilege(typnamespace, 'USAGE')`
 
+// AsksForDomains reports whether these arguments of Stamp have any.
+func AsksForDomains(args []string) bool { return args[len(args)-1] != "0" }
+
 // NeedsWitnesses reports whether these arguments of Stamp have more domains than the built-in ones can explain.
 func NeedsWitnesses(args []string) bool {
 	domains, _ := strconv.Atoi(args[len(args)-1])
