@@ -23,6 +23,7 @@ func (p *program) noteRun(s *step) {
 	for _, t := range p.tables {
 		p.backend.ran.unchecked[t] = struct{}{}
 		p.backend.ran.join(t)
+		p.backend.conn.FlushedCode = p.backend.conn.FlushedCode || t.runsCode
 	}
 	p.noted = true
 }

@@ -133,7 +133,9 @@ type Holder struct {
 func Of(conn *backend.Conn, holder Holder, serials *atomic.Uint64, metrics *status.Metrics) *Link {
 	l, isNew := backend.Local[Link](conn)
 	if isNew {
-		l.Residue = residue.New(backend.Lasting[residue.Code](conn))
+		if l.Residue = residue.New(backend.Lasting[residue.Code](conn)); conn.FlushedCode {
+			l.Residue.NoteFlushedCode()
+		}
 		l.Conn, l.Reach, l.Placed, l.MayCommit = conn, &l.Work.Reach.State, l.Residue.NotePlaced, l.mayCommit
 		l.Check = check.Checker{Line: &l.Line, Reach: &l.Work.Reach, Execute: l.ExecuteOwn, RolesChanged: l.Residue.ExpirePlans, MovedAt: plain.Now()}
 		l.Sequences = sequences.Carrier{Line: &l.Line, Reach: &l.Work.Reach, Work: &l.Work.Sequences, Execute: l.ExecuteOwn}

@@ -15,6 +15,7 @@ type Code struct {
 	settings  [2]string // of PL/pgSQL, when it compiled the first
 	unsettled bool      // its client has changed those since
 	functions map[plain.FunctionName]bool
+	flushed   bool // so it may have compiled any other too
 
 	definitions []*plain.Verdict // which must not have changed
 	profile     Profile          // under which it has read the bodies for which that matters
@@ -103,7 +104,7 @@ func (c *Code) objection(r *Request) Reason {
 // hasCompiledAhead reports whether the backend may have compiled a function of the statement's that its client has yet to call.
 func (c *Code) hasCompiledAhead(u *Use) bool {
 	for name := range u.Statement.Functions() {
-		if c.functions[name] && !u.Client.functions[name] {
+		if (c.flushed || c.functions[name]) && !u.Client.functions[name] {
 			return true
 		}
 	}
@@ -136,6 +137,9 @@ func (b *Backend) NoteMade(names []string) {
 		put(&b.code.made, name, true)
 	}
 }
+
+// NoteFlushedCode says that flushes have run functions. They make no setting of PL/pgSQL, and run nothing else that a backend keeps.
+func (b *Backend) NoteFlushedCode() { b.code.any, b.code.flushed = true, true }
 
 // HasCode reports whether the backend may have compiled any. If not, no statement meets an Objection.
 func (b *Backend) HasCode() bool { return b.code.any }

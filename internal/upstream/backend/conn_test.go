@@ -150,3 +150,20 @@ func TestAbandonedQueryLeavesNoReusableBackend(t *testing.T) {
 		t.Errorf("got %v; reusable: %v", err, conn.Recycle())
 	}
 }
+
+func TestBackendKeepsItsRecordOfCodeAsAnyKind(t *testing.T) {
+	upstream, err := primary.NewUpstream(backend.DefaultConfig(harness.Newest(t).URL), slog.New(slog.DiscardHandler))
+	harness.Must(t, err)
+	conn, err := upstream.Dial(t.Context(), upstream.Own(), backend.General)
+	harness.Must(t, err)
+	defer func() { conn.Quit() }()
+	*backend.Lasting[string](conn), conn.FlushedCode = "compiled", true
+	for _, kind := range []backend.Kind{backend.Flushing, backend.Internal, backend.General} {
+		backend.Local[string](conn)
+		conn, err = upstream.Become(t.Context(), conn, kind)
+		harness.Must(t, err)
+		if _, isNew := backend.Local[string](conn); !isNew || *backend.Lasting[string](conn) != "compiled" || !conn.FlushedCode {
+			t.Errorf("as kind %d it has kept its user's state, or lost its process's", kind)
+		}
+	}
+}

@@ -2,9 +2,11 @@ package environ
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/plain"
 )
 
@@ -52,6 +54,18 @@ func (e *Env) Presume(leading [][]string) (want settings.Set, p Presumed) {
 		p = append(p, names)
 	}
 	return want, p
+}
+
+// IsRefusedByLibrary reports whether a backend may have refused the client's settings only since it has loaded a library.
+// Until then, a setting with its prefix takes any name and value.
+func (e *Env) IsRefusedByLibrary(refusal *wire.Error) bool {
+	const reservedName, invalidValue = "42602", "22023"
+	for name := range e.Valued.All() {
+		if refusal.Code == invalidValue && settings.IsCustom(name) && strings.Contains(refusal.Message, name) {
+			return true
+		}
+	}
+	return refusal.Code == reservedName
 }
 
 // HasForeignName reports whether the client has, or statements may make, a setting whose name is beyond ASCII.

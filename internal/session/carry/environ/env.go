@@ -39,7 +39,7 @@ type Env struct {
 	Settings  settings.Set     // what its backends are given, as of the last transaction's end
 	Valued    settings.Set     // Settings, less those that are Unset
 	Shaping   settings.Set     // those of Settings that a plan may hold
-	assigned  settings.Set     // the custom ones that have values of their own, by the statements so far
+	assigned  settings.Set     // the custom ones that have values of their own, by the statements so far. Unset stands for "perhaps"
 	Params    []settings.Param // what the client has been told; shared, so copied to be changed
 
 	Dialect          sqltext.Dialect

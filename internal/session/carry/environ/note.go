@@ -8,7 +8,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 )
 
-// NoteAssigned follows a statement that is about to run. One that may as well set a name as reset it is taken to set it.
+// NoteAssigned follows a statement that is about to run. One that may as well set a name as leave it is taken to set it, unless its value is then empty.
 func (e *Env) NoteAssigned(summary *classify.Summary, f *plain.State) {
 	if rollsBack(summary) {
 		e.assigned = e.Valued
@@ -21,7 +21,11 @@ func (e *Env) NoteAssigned(summary *classify.Summary, f *plain.State) {
 	}
 	for _, name := range f.Settings {
 		if onlyResets := summary.Count == 1 && !summary.Runs && resetsForSession(f, name); settings.IsCustom(name) && !onlyResets {
-			e.assigned = e.assigned.With(name, "")
+			mark := ""
+			if resetsForSession(f, name) || f.Kinds.Has(plain.MayReset|plain.RunsCode) {
+				mark = settings.Unset
+			}
+			e.assigned = e.assigned.With(name, mark)
 		}
 	}
 }

@@ -81,8 +81,9 @@ func (t *Taking) withUnset(values settings.Set, read []string, all bool) (settin
 	if t.Failed {
 		t.Env.assigned = t.Env.Valued
 	}
-	for name := range values.All() {
-		if _, own := t.Env.assigned.Get(name); settings.IsCustom(name) && (all || slices.Contains(read, name)) && !own {
+	for name, value := range values.All() {
+		mark, own := t.Env.assigned.Get(name)
+		if own = own && (mark != settings.Unset || value != ""); settings.IsCustom(name) && (all || slices.Contains(read, name)) && !own {
 			names = append(names, name)
 		}
 	}
