@@ -594,3 +594,7 @@ A model that did not write these read each against the old one. It did not run t
 | `TestShortTimeoutFailsNoRowBehindOthersLock` gives its crowd twelve locked keys in place of one | It had become weaker without a change: the rows of one key now take two backends, and left others free. It now waits until the crowd queues for a backend |
 | `TestDockedClientsReadRidesWithoutACrowd` is now `TestDockedClientsReadMergesOnlyInACrowd` | Its rule is [deleted](six-times-direct.md), so the demand is reversed. The model that checked it found that no test was left of a docked client's merged read seeing its own write. That was then restored, with `convoy-from = 0` |
 | The rig of `internal/plain` starts past the 64 objects that a new node reads again | As strict for versions. Only two of its tests cover the reading again |
+
+## A computed sequence in a large catalog
+
+`TestLargeCatalog` allowed 3,000 rows of `pg_sequence` for six draws. Five keep that bound. The sixth computes its sequence's name, and may now cost two scans: [only a look at all sequences finds such a draw](bugs/error-currval-fails-once-a-database-has-over-64-sequences.md).

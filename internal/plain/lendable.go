@@ -7,7 +7,7 @@ import (
 )
 
 // blindToOrigins is what a statement may do without learning whether a setting came with the login, and without keeping its backend.
-const blindToOrigins = Settings | Statements | Releases | Plans | Draws | DrawsAny | ReadsDraws | KeepsTypes | KeepsPath | KeepsStyle | Writes | Relaxes | Applies |
+const blindToOrigins = Settings | Statements | Releases | Plans | Draws | DrawsAny | DrawsComputed | ReadsDraws | KeepsTypes | KeepsPath | KeepsStyle | Writes | Relaxes | Applies |
 	Lowers | Skips | SkipsWithin | SkipsAfterWrite | RunsCode | Notifies | Projects | ShowsCustom | TimesStatement
 
 // IsBlindToOrigins reports whether the statement does only that, but for the Defaults that it spells. A domain's check could come and go unseen.

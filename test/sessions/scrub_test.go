@@ -206,13 +206,20 @@ func TestLargeCatalog(t *testing.T) {
 			{"BEGIN; SET LOCAL search_path = t171; INSERT INTO orders SELECT; COMMIT", "t171.orders_id_seq", "171001"},
 			{"INSERT INTO orders SELECT", "t170.orders_id_seq", "170002"},
 			{"SELECT run('INSERT INTO t299.orders SELECT')", "t299.orders_id_seq", "299001"},
-			{"SELECT nextval(lower('T298.SPARE3'))", "t298.spare3", "1"},
 		} {
 			c.MustQuery(t, step.draw)
 			expectValues(t, c, "SELECT lastval(), currval('"+step.sequence+"')", step.want+"|"+step.want)
 		}
 		if proxy.Kill(); sequencesRead()-before > 10*schemas {
 			t.Errorf("the proxy has read %d rows about sequences", sequencesRead()-before)
+		}
+		// Only a computed name costs a look at all of them, or two if the server's counts end meanwhile.
+		before, proxy = sequencesRead(), harness.StartProxy(t, pg.URL, fewBackends...)
+		c = db.Via(proxy.Addr).Dial(t)
+		c.MustQuery(t, "SELECT nextval(lower('T298.SPARE3'))")
+		expectValues(t, c, "SELECT lastval(), currval('t298.spare3')", "1|1")
+		if proxy.Kill(); sequencesRead()-before > 10*schemas+2*21*schemas {
+			t.Errorf("for a computed name the proxy has read %d rows about sequences", sequencesRead()-before)
 		}
 	})
 }

@@ -39,14 +39,23 @@ END LOOP;`
 const lastSQL = `ARRAY(SELECT relation FROM pg_catalog.pg_lock_status() WHERE s IS NOT NULL AND relation IS NOT NULL
 AND pg_catalog.int4eq(pid, pg_catalog.pg_backend_pid()) AND pg_catalog.texteq(mode, 'RowExclusiveLock'))`
 
+// unnamedSQL lists where else a draw is looked for: in all sequences of a small database, and in temporary ones.
+// Each costs a lock, so a large database has only its first few looked at.
+var unnamedSQL = fmt.Sprintf(`ARRAY((SELECT seqrelid FROM pg_catalog.pg_sequence LIMIT %d) UNION
+(SELECT seqrelid FROM pg_catalog.pg_depend JOIN pg_catalog.pg_sequence ON seqrelid OPERATOR(pg_catalog.=) objid
+WHERE refobjid OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()
+AND refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass LIMIT %[1]d))`, fewSequences)
+
 // Draws is where a transaction may have drawn.
 type Draws struct {
-	Named   []uint32
-	Unnamed bool // and anywhere else
-	Drops   bool // and the sequence may be gone, which leaves no sign of the draw
+	Named    []uint32
+	Unnamed  bool // and anywhere else
+	Computed bool // and that by a computed name, which is worth a look at all sequences
+	Drops    bool // and the sequence may be gone, which leaves no sign of the draw
 
-	counted bool     // an unnamed draw can only be from those of read
-	read    []uint32 // or else it is also looked for in the session's
+	counted bool // of the session's sequences, it is only in those of read
+	read    []uint32
+	found   []uint32 // by that look
 }
 
 // noneDroppedSQL is true if the backend has made and dropped no sequence since its counts were zeroed.
@@ -62,35 +71,36 @@ WHERE pg_catalog.int4le(pg_catalog.age(a.xmin), 0) AND pg_catalog.int4eq(pid, pg
 // NarrowingSQL returns the query for Narrow, if that may spare a probe much, or save a value. It lists the sequences that
 // were read, and any that were dropped. A pinned backend may also have drawn from its cache, which no count shows.
 func (q *Sequences) NarrowingSQL(d Draws, pinned bool) string {
-	if (!d.Drops || !q.Any()) && !d.Unnamed {
+	if (!d.Drops || !q.Any()) && (!d.Unnamed || len(q.current) <= fewSequences) {
 		return ""
 	}
-	doubted := "NOT (SELECT " + noneDroppedSQL + ") AND " + mayRead("s") + " IS NULL"
+	doubted := "pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(s), 0) OR NOT (SELECT " + noneDroppedSQL + ") AND " + mayRead("s") + " IS NULL"
 	if pinned {
 		doubted += " OR s OPERATOR(pg_catalog.=) ANY (SELECT seqrelid FROM pg_catalog.pg_sequence WHERE pg_catalog.int84gt(seqcache, 1))"
 	}
-	return "SELECT " + noneDroppedSQL + ", pg_catalog.array_to_string(ARRAY(SELECT s FROM pg_catalog.unnest(" + OIDArray(oidsOf(q.current)) + ") s WHERE " + doubted +
-		" UNION SELECT seqrelid FROM pg_catalog.pg_sequence WHERE pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(seqrelid), 0)), ' ')"
-}
-
-// AllSequencesSQL is the query for Widen.
-const AllSequencesSQL = "SELECT pg_catalog.array_to_string(ARRAY(SELECT seqrelid FROM pg_catalog.pg_sequence), ' ')"
-
-// Blind reports whether nothing has told where an unnamed draw may be.
-func (d *Draws) Blind() bool { return d.Unnamed && !d.counted }
-
-// Widen takes a list of sequences in which to look for an unnamed draw.
-func (d *Draws) Widen(list string) {
-	for text := range strings.FieldsSeq(list) {
-		v, _ := parseValue(text)
-		d.read = append(d.read, v.OID)
-	}
+	return "SELECT " + noneDroppedSQL + ", pg_catalog.array_to_string(ARRAY(SELECT s FROM pg_catalog.unnest(" + OIDArray(oidsOf(q.current)) + ") s WHERE " + doubted + "), ' ')"
 }
 
 // Narrow takes that query's row, from a backend whose counts cover the transaction.
 func (d *Draws) Narrow(row []string) {
-	d.Drops, d.counted = d.Drops && row[0] != "t", true
-	d.Widen(row[1])
+	d.Drops, d.counted, d.read = d.Drops && row[0] != "t", true, parseOIDs(row[1])
+}
+
+// SearchSQL is the query for Widen. It lists the sequences whose pages the backend has read, or all unless counted, an expression, is true.
+func SearchSQL(counted string) string {
+	return "SELECT pg_catalog.array_to_string(ARRAY(SELECT seqrelid FROM pg_catalog.pg_sequence WHERE NOT (SELECT " + counted +
+		") OR pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(seqrelid), 0)), ' ')"
+}
+
+// Widen takes that query's row.
+func (d *Draws) Widen(row []string) { d.found = parseOIDs(row[0]) }
+
+func parseOIDs(list string) (oids []uint32) {
+	for text := range strings.FieldsSeq(list) {
+		v, _ := parseValue(text)
+		oids = append(oids, v.OID)
+	}
+	return oids
 }
 
 // Insistence says for which locked sequences a probe fails. It forgets the values of all others that are locked.
@@ -115,7 +125,10 @@ func (q *Sequences) ProbeSQL(d Draws, insists Insistence) (parts []string) {
 	if d.Unnamed && d.counted {
 		known = d.read
 	} else if d.Unnamed {
-		known = slices.Compact(slices.Sorted(slices.Values(append(oidsOf(q.current), d.read...))))
+		known = oidsOf(q.current)
+	}
+	if d.found != nil {
+		known = slices.Compact(slices.Sorted(slices.Values(slices.Concat(known, d.found))))
 	}
 	addFew := func(oids []uint32, locked string) (rest []uint32) {
 		n := min(len(oids), fewSequences)
@@ -125,7 +138,9 @@ func (q *Sequences) ProbeSQL(d Draws, insists Insistence) (parts []string) {
 		return oids[n:]
 	}
 	for ; parts == nil || len(named)+len(known) > 0; body = "" {
-		named, known = addFew(named, namedLocked), addFew(known, forget)
+		if named, known = addFew(named, namedLocked), addFew(known, forget); d.Unnamed && parts == nil {
+			body += fmt.Sprintf(currvalLoop, unnamedSQL, forget)
+		}
 		parts = append(parts, fmt.Sprintf(cautiousProbe, body))
 	}
 	return parts

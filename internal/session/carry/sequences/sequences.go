@@ -86,5 +86,5 @@ func (c *Carrier) whereDrawn(lease carry.Lease) carry.Draws {
 	drops := c.MayDraw() && slices.ContainsFunc(r.Verdicts, func(v *plain.Verdict) bool {
 		return v.Kinds.Has(plain.DefinesWithin) || r.Fills && v.Kinds.Has(makesTables) && (undoes || v.Level == plain.Owner)
 	})
-	return carry.Draws{Named: r.Sequences, Unnamed: r.Kinds.Has(plain.DrawsAny), Drops: drops}
+	return carry.Draws{Named: r.Sequences, Unnamed: r.Kinds.Has(plain.DrawsAny), Computed: r.Kinds.Has(plain.DrawsComputed), Drops: drops}
 }

@@ -157,19 +157,30 @@ func (c *Carrier) StillLocked() bool {
 	return c.locked
 }
 
-// narrow is whereDrawn, less what the backend's counts rule out. A loss shows at the next exchange.
+// narrow is whereDrawn, less what the backend's counts rule out, and with what they show of a computed name. A loss shows at the next exchange.
 func (c *Carrier) narrow(hasCounts func() bool) carry.Draws {
 	held := c.Holder.Lease()
 	d := c.whereDrawn(held)
-	if sql := c.Values.NarrowingSQL(d, held.Holds != 0); sql != "" && hasCounts() && !held.Detached && held.Holds&carry.Unread == 0 {
-		rows, _ := c.Line.Ask(relay.Query{SQL: "SET LOCAL lock_timeout = 1; SET LOCAL jit = off; " + sql + " WHERE " + lease.UnzeroedSQL})
-		if len(rows) > 0 && hasCounts() {
+	ask := func(sql string) [][]string {
+		rows, _ := c.Line.Ask(relay.Query{SQL: "SET LOCAL lock_timeout = 1; SET LOCAL jit = off; " + sql})
+		return rows
+	}
+	counted := hasCounts() && !held.Detached && held.Holds&carry.Unread == 0
+	if sql := c.Values.NarrowingSQL(d, held.Holds != 0); sql != "" && counted {
+		if rows := ask(sql + " WHERE " + lease.UnzeroedSQL); len(rows) > 0 && hasCounts() {
 			d.Narrow(rows[0])
 		}
 	}
-	if d.Blind() {
-		if rows, _ := c.Line.Ask(relay.Query{SQL: "SET LOCAL lock_timeout = 1; " + carry.AllSequencesSQL}); len(rows) > 0 {
-			d.Widen(rows[0][0])
+	if d.Computed {
+		var rows [][]string
+		if counted {
+			rows = ask(carry.SearchSQL(lease.UnzeroedSQL))
+		}
+		if !counted || !hasCounts() {
+			rows = ask(carry.SearchSQL("false"))
+		}
+		if len(rows) > 0 {
+			d.Widen(rows[0])
 		}
 	}
 	return d
