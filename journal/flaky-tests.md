@@ -75,3 +75,8 @@ So the test was wrong. It now reads the refusal before it frees the pool, with t
 `TestCurrvalLocksFewOtherSequences` found over a hundred sequences locked. This one was the node's fault. Ahead of a call of `currval`, it tries each sequence that the backend has read since its mark, and so locks it.
 A mark served for 400 ms, so the bound was only the machine's speed: 5 to 56 of the test's 200 on busy cores, and 199 once we let a mark serve for a second.
 A mark now also ends after 64 sequences. With that longer life, eight runs of eight then locked 65.
+
+## A `ROLLBACK` that never got past the cancels
+
+`TestCancelsAroundCommit` once waited 60 s for that. The test was right: [each cancel cost the node a new backend](bugs/error-cancels-during-a-backends-set-up-fail-every-request.md).
+It mostly passed since the node answers the `ROLLBACK` of a failed block itself. Only one behind a cancelled `COMMIT` needs a backend. That this was the failed run's state is inferred.
