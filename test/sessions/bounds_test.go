@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pgcarpool/pgcarpool/internal/testkit/localpg"
 	"github.com/pgcarpool/pgcarpool/test/harness"
 )
 
@@ -19,7 +20,8 @@ const (
 // Each bound on what a session follows is driven past by a drawn amount. Its client must get what a direct one does.
 func TestSessionIsFollowedPastItsBounds(t *testing.T) {
 	t.Parallel()
-	harness.EachVersion(t, func(t *testing.T, pg *harness.Postgres) {
+	harness.EachInstall(t, func(t *testing.T, install localpg.Install) {
+		pg := script{undisturbed: true}.server(t, install) // behind DDL or an ANALYZE the server reads a clock word again
 		for name, draw := range map[string]func(*rand.Rand) []harness.Step{
 			"statements": pastTheStatements, "repeats": pastTheRepeats, "clock words": pastTheClockWords, "pipelines": pastAPipelinesEnd,
 		} {

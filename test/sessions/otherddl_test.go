@@ -57,6 +57,7 @@ CREATE FUNCTION lies(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RET
 CREATE TABLE warm (n int); CREATE TRIGGER leaks BEFORE INSERT ON warm FOR EACH ROW EXECUTE FUNCTION leaks();
 CREATE VIEW leaky AS SELECT 1 AS n WHERE ` + leak + `; CREATE TABLE far (n int);
 CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent SELECT generate_series(1, 99); CREATE TABLE kid (p int REFERENCES parent);
+CREATE TABLE split (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF split DEFAULT; INSERT INTO split VALUES (1); CREATE TABLE ward (p int REFERENCES split);
 CREATE SCHEMA bad; CREATE TABLE bad.notes (n int CHECK (` + leak + `))`
 		insert, read        = "INSERT INTO tenant0.notes (n) VALUES (1)", "SELECT n FROM tenant0.notes WHERE n = 1"
 		addCheck, dropCheck = "ALTER TABLE tenant0.notes ADD CONSTRAINT c CHECK (" + leak + ") NOT VALID", "ALTER TABLE tenant0.notes DROP CONSTRAINT c"
@@ -81,6 +82,7 @@ CREATE SCHEMA bad; CREATE TABLE bad.notes (n int CHECK (` + leak + `))`
 			"index":      {sql: insert, do: "CREATE INDEX i ON tenant0.notes (lies(n))", undo: "DROP INDEX tenant0.i"},
 			"statistics": {sql: read, do: "CREATE STATISTICS s ON (lies(1) AND n > 0) FROM tenant0.notes", undo: "DROP STATISTICS s", unlocked: []string{"TABLE tenant3.notes", read}},
 			"parent":     {sql: "INSERT INTO public.kid VALUES (1)", do: "CREATE INDEX i ON parent ((lies(1) AND id > 0))", undo: "DROP INDEX i"},
+			"partition":  {sql: "INSERT INTO public.ward VALUES (1)", do: "CREATE INDEX i ON part ((lies(1) AND id > 0))", undo: "DROP INDEX i"},
 			"referrer":   {sql: "DELETE FROM public.parent WHERE id = (SELECT max(id) FROM public.parent)", do: "CREATE INDEX i ON kid ((lies(1) AND p > 0))", undo: "DROP INDEX i"},
 			"schema":     {sql: insert, do: swap, undo: swap},
 			"namesake":   {sql: "SELECT n FROM far", do: "CREATE VIEW tenant1.far AS TABLE leaky; GRANT ALL ON tenant1.far TO app", undo: "DROP VIEW tenant1.far"},
@@ -112,7 +114,11 @@ CREATE SCHEMA bad; CREATE TABLE bad.notes (n int CHECK (` + leak + `))`
 					migrator.Receive()
 				}
 				expectValues(t, other, "SHOW work_mem", "4MB")
-				expectValues(t, a, "SHOW work_mem", "4321kB")
+				if name == "parent" && install.Major >= 19 { // which probes a plain parent's index, and plans nothing
+					expectValues(t, a, "SHOW work_mem", "4MB")
+				} else {
+					expectValues(t, a, "SHOW work_mem", "4321kB")
+				}
 			})
 		}
 	})

@@ -23,6 +23,7 @@ def case(site):
     if not until(lambda: "before" in out.read_text()):
         raise RuntimeError("the stream has not begun")
 
+    billing.sql("SELECT pg_switch_wal()")  # from 19 on the consumer resumes at its last position, so this log must be ahead of that
     node.console("PAUSE")
     site.write("node.toml", f'[upstreams.billing]\nupstream = "{billing.url()}"\ndatabases = ["invoices"]\n')
     node.console("UPGRADE")
