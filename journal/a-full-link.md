@@ -49,6 +49,6 @@ With 30% taken on these hosts, all builds caught up. On one machine, a node with
 ## What stays
 
 - If the server's answers take over 35 ms anyway, each row costs two packets, and the link must carry them.
-- Few clients cannot fill a queue for 50 ms, but a flush with two trips is late from about 17. One of the model's twelve worlds, with 677 clients, still had 3% late rows after 7 s. We narrowed the test's draw to more clients.
+- Few clients cannot fill a queue for 50 ms, but a flush with two trips is late from about 17. One of the model's twelve worlds, with 677 clients, still has 6% late rows after 7 s. The test has it as an expected failure.
   Real nodes with 250 and 400 clients caught up, with flushes of one trip. The eager window cures that world.
 - Clients that all put off acknowledgments for 100 ms or more, behind a slow server, close the window in vain, ever more seldom.

@@ -598,3 +598,38 @@ A model that did not write these read each against the old one. It did not run t
 ## A computed sequence in a large catalog
 
 `TestLargeCatalog` allowed 3,000 rows of `pg_sequence` for six draws. Five keep that bound. The sixth computes its sequence's name, and may now cost two scans: [only a look at all sequences finds such a draw](bugs/error-currval-fails-once-a-database-has-over-64-sequences.md).
+## A second reading of all changes since 0.4.0
+
+A model that wrote none of them read what had been changed or removed in the tests of efbb7cd9, up to 6f0bb9be.
+
+| Change | Verdict |
+|---|---|
+| `TestBusyLinkCatchesUpAfterAStall` drew more clients | **The old test was right.** It has both draws now. The one world that stays late is an expected failure, and must keep its rate |
+| `TestLinkWithRoomHoldsNoReply` asked for 10,000 replies in place of 15,000, and lost its 4,000 clients; the test of a useless window lost its 40 ms | Wider than needed, and restored. Only the world with jitter, whose own pace allows 14,900, has a limit of 14,000 |
+| `TestFunctionReplacedInsideAFlushCommitsNothingAndLeavesNothing` expects 40001 | The old test was wrong: it demanded that code run twice which takes a lock and draws a number. But the new one passed if those rows were refused for good. Each next try must now be stored, alone |
+| `TestShortTimeoutFailsNoRowBehindOthersLock` | Stricter: the same demand, and it now shows that no backend is free |
+| `TestDockedClientsReadMergesOnlyInACrowd` | The old one demanded a choice made for speed, which is gone. Each answer is still checked, merged and alone |
+| `TestUnlikeClientsGetWhatTheyWouldAlone` allows no 40001 again | Restored |
+| `TestPreparedTransactionEndsWhoeverWaitsForIt`, `TestRefusalIsJudgedByTheStatementsThatWouldHaveRun` | As strict. A lone read now has a kept place, so they fill the pool in another way |
+| `TestCopy` asks a batch without its DDL whether it copies; the drivers' rows are gathered by a sequence's lock; `TestUpdateOfALockedRowWaitsAlone` waits in a flush | They follow the product, with the same answers |
+| The tests of lent backends | Stricter about answers: 40001 is left only for a role that can open no backend. Fewer statements must borrow |
+| Three cases of failovers let the operator name the standby | The node now refuses one that lacks commits. The client must still be ended |
+| The tests of a hazard's slack and of `timeless`; that of a certificate's purpose | The first two became `grain:` and `slack:` in late.sql, and the last moved to `certs`. Not matched row by row |
+
+## Cases that a refusal satisfied
+
+We searched the fixed cases for 40001, 0A000, 28000, 55000 and 57P01, and for a reply that may fail. Those that lacked a demand were run on 15 and 18, to see what the node answers today.
+
+| Cases | They now also demand |
+|---|---|
+| 11 of late writes, which may get 40001 | The same write, when nothing holds it, succeeds and is stored. `Wire.insist` repeats it for up to 60 s, since a busy machine may hold it. Three more had that, and their loops had no end |
+| 4 of migrations under an insert, and the read that meets a new policy | The next try succeeds. Two now count their rows, and one had ignored its replies |
+| 6 of prepared statements and temporary types, which may get 0A000 | It works once it is prepared again, once its table is back, or without the trigger |
+| Two of casts on lent backends, and `'n\ow'` | The direct answer, which the node gives today |
+| The client that a reload ends | A new one stores the right time |
+| 4 in which `PAUSE` may fail | Only with 55000, and it succeeds once the fault has ended |
+| 4 in which an order for all nodes could fail | It succeeds |
+
+The others already demand that ordinary work succeeds, or that a refusal names its reason.
+
+One showed a false error that it had always excused: [a function's `EXECUTE` between two `LOCK`s](../test/known/cases/error-function-cannot-execute-a-statement-between-two-locks.py). That is now an open case, and the call must succeed without them.

@@ -8,4 +8,4 @@ Case: `loss-function-executes-an-empty-stand-in-for-a-prepared-insert`. Found by
 
 **Fix.** Stand-ins are closed ahead of any unproved code. One that the same query needs has a text that fails.
 
-**Since then.** Such a call [also works](shared-code-missed-prepared-statements.md) under `unproved-code=share`. It still gets an error between two `LOCK`s of one query.
+**Since then.** Such a call [also works](shared-code-missed-prepared-statements.md) under `unproved-code=share`. It still gets an error between two `LOCK`s of one query, which is the open case `error-function-cannot-execute-a-statement-between-two-locks`.

@@ -43,6 +43,12 @@ func TestFunctionReplacedInsideAFlushCommitsNothingAndLeavesNothing(t *testing.T
 			// Locks with two keys are the node's own: among many nodes, a flush backend keeps one.
 			return s.count("SELECT count(*) FROM pg_locks, pg_database d WHERE locktype = 'advisory' AND objsubid = 1 AND database = d.oid AND datname = current_database()") == 0
 		})
+		for k, client := range clients {
+			client.MustQuery(t, fmt.Sprintf("INSERT INTO t VALUES (%d)", k))
+		}
+		if got := s.admin("SELECT concat_ws(' ', count(*), count(DISTINCT id), (SELECT last_value FROM runs)) FROM log")[0]; got != "3 3 2" {
+			t.Errorf("want the next tries stored by three transactions, and in no flush; got %s", got)
+		}
 	})
 }
 

@@ -33,10 +33,10 @@ def case(site):
     console = first.wire(database="pgcarpool", timeout=40)
     console.must("PAUSE ALL NODES")
     time.sleep(2)
-    resumed = console.query("RESUME ALL NODES")
+    console.must("RESUME ALL NODES")
     reply = client.query("INSERT INTO ledger VALUES ('after')", timeout=25)
     expect(
-        not resumed.ok or reply.ok,
+        reply.ok,
         f"RESUME ALL NODES has succeeded; 25 s later the other node's insert has {reply}, and its /readyz says {second.get('/readyz')[1]}",
     )
 

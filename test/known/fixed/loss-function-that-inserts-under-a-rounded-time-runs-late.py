@@ -8,7 +8,7 @@ Control: the key keeps its microseconds.
 
 import time
 
-from rig import CONTROL, Query, main, same
+from rig import CONTROL, Query, expect, main, same
 
 
 def stored(server, endpoint):
@@ -22,7 +22,10 @@ def stored(server, endpoint):
     for holder in holders:
         holder.send(Query("COMMIT"))
     refused = sum(client.read().code == "40001" and not CONTROL for client in clients)
-    return int(server.value("SELECT count(*) FROM reading")) + refused
+    count = len(server.sql("DELETE FROM reading RETURNING 1"))
+    clients[0].insist(Query("SELECT report(1)"))
+    expect(server.sql("TABLE reading"), "a later reading is not stored")
+    return count + refused
 
 
 def case(site):

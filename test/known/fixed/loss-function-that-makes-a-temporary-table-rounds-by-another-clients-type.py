@@ -23,6 +23,8 @@ def stored(server, endpoint):
         for step in "BEGIN", "SELECT 1", *STEPS, "COMMIT":
             assert (reply := client.query(step)).code in (None, "0A000", "40001"), reply
         client.close()
+    endpoint.sql("SELECT pass(1)", "SELECT pass(1)", ";")
+    endpoint.sql(f"SELECT job('work', {NUMBER})")  # at the start of a transaction it may not be refused
     return {value for (value,) in server.sql("TABLE ledger")}
 
 
@@ -31,7 +33,7 @@ def case(site):
     server.sql(SCHEMA)
     assert stored(server, server) == {NUMBER}
     values = stored(server, site.proxy(server))
-    expect(values <= {NUMBER}, f"{values - {NUMBER}} was stored, and directly {NUMBER}")
+    expect(values == {NUMBER}, f"{values} was stored, and directly {NUMBER}")
 
 
 main(case)

@@ -17,8 +17,8 @@ SCHEMA = [
 ]
 
 
-def report(client, device, value):
-    return client.send(Query(f"SELECT add_reading({device}, {value})"))
+def report(device, value):
+    return Query(f"SELECT add_reading({device}, {value})")
 
 
 def case(site):
@@ -26,12 +26,10 @@ def case(site):
     server.sql(*SCHEMA)
     node = site.proxy(server)
     clients = [node.wire() for _ in range(4)]
-    while (reply := report(clients[0], -1, -1).read()).code == "40001":  # a busy machine has held it
-        clients[0].query("ROLLBACK")
-    assert reply.ok, reply
+    clients[0].insist(report(-1, -1))
     node.console("PAUSE")
     for number, client in enumerate(clients):
-        report(client, 1, number)
+        client.send(report(1, number))
         time.sleep(1.3)  # the device's own pace
     node.console("RESUME")
     replies = [client.read() for client in clients]
@@ -39,6 +37,8 @@ def case(site):
     confirmed = {number for number, reply in enumerate(replies) if reply.ok}
     lost = confirmed - {int(value) for (value,) in server.sql("SELECT value FROM readings")}
     expect(not lost, f"{len(lost)} of {len(confirmed)} readings that got success, sent 1.3 s apart, are not stored")
+    clients[0].insist(report(2, 0))
+    expect(server.sql("SELECT FROM readings WHERE device = 2"), "a later reading is not stored")
 
 
 main(case)

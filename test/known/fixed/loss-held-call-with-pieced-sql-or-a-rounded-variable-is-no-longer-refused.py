@@ -11,7 +11,7 @@ Found by a model testing the fixes for late times.
 
 import time
 
-from rig import CONTROL, Query, expect, main
+from rig import CONTROL, Query, expect, main, same
 
 VARIABLE = "DECLARE t timestamptz(0) := now(); BEGIN" if CONTROL else "DECLARE t timestamptz(0); BEGIN t := now();"
 PIECED = (
@@ -58,6 +58,14 @@ def case(site):
     lost = [(table, value) for table, value in readers if replies[table, value].ok and not server.sql(f"SELECT FROM {table} WHERE value = {value}")]
     stale = [table for table in GUARDED if server.value(f"SELECT value FROM {table}") != "newer"]
     expect(not lost and not stale, f"confirmed readings that are lost: {lost}; tables in which the older state has won: {stale}")
+    client = node.wire()
+    for table in "by_variable", "pieced":
+        server.sql(f"DELETE FROM {table}")
+        client.insist(Query(f"BEGIN; SELECT add_{table}(0); COMMIT"))
+        expect(server.sql(f"TABLE {table}"), f"a later reading is not in {table}")
+    for table, sql in GUARDED.items():
+        client.insist(Query(sql.format("newest")))
+        same("newest", server.value(f"SELECT value FROM {table}"), "the state after a later write")
 
 
 main(case)

@@ -38,9 +38,15 @@ def case(site):
         time.sleep(1.1)
     if not CONTROL:
         node.console("RESUME")
-    confirmed = [key for key, client in clients.items() if client.read().ok]
+    replies = {key: client.read() for key, client in clients.items()}
+    expect(all(reply.ok or reply.code == "40001" for reply in replies.values()), f"{replies}")
+    confirmed = [key for key, reply in replies.items() if reply.ok]
     lost = [(table, value) for table, value in confirmed if not server.sql(f"SELECT FROM {table} WHERE v = {value}")]
     expect(not lost, f"confirmed, but not stored: {lost}")
+    for table, sql in WRITES.items():
+        server.sql(f"DELETE FROM {table}")
+        node.wire().insist(Query(f"BEGIN; {sql.format(3)}; COMMIT"))
+        expect(server.sql(f"TABLE {table}"), f"a later row is not in {table}")
 
 
 main(case)

@@ -35,7 +35,8 @@ def case(site):
             migrator.read()
         elif not until(lambda: server.sql("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'")):
             raise RuntimeError("the migration did not begin")
-        confirmed += insert(may_be_refused=endpoint is not server and not CONTROL)  # a clear refusal would do
+        confirmed += insert(may_be_refused=endpoint is not server and not CONTROL)  # a clear refusal would do, once
+        confirmed += insert()
         rows = server.sql("SELECT at AT TIME ZONE 'UTC' FROM visits")
         same(confirmed, len(rows), "the number of rows")
         return sorted(set(rows))

@@ -31,6 +31,8 @@ def case(site):
         replies = [clients[name].read() for clients in rounds]
         expect(all("INSERT 0 1" in reply.tags or reply.code == "40001" and not CONTROL for reply in replies), f"{name}: {replies}")
         same(sum(reply.ok for reply in replies), int(server.value(f"SELECT count(*) FROM {name}")), "rows")
+        later = node.wire().insist(Query(f"BEGIN; INSERT INTO {name} VALUES (2) ON CONFLICT DO NOTHING; COMMIT"))
+        expect("INSERT 0 1" in later.tags, f"{name}: a later transaction gets {later}")
 
 
 main(case)

@@ -39,6 +39,8 @@ def case(site):
     confirmed = {str(value) for value, reply in enumerate(replies[1:]) if reply.ok}
     lost, state = confirmed - {value for (value,) in server.sql("SELECT value FROM readings")}, server.value("SELECT value FROM state")
     expect(not lost and state == "newer", f"confirmed readings that are lost: {sorted(lost)}; the state is the {state} one")
+    node.wire().insist(Query(f"BEGIN; {REPORT.format('newest')}; {UPSERT.format(9)}; COMMIT"))
+    expect(server.sql("SELECT FROM state s, readings r WHERE s.value = 'newest' AND r.value = 9"), "later writes are not stored")
 
 
 main(case)

@@ -7,7 +7,7 @@ Control: the key keeps its microseconds.
 import select
 import time
 
-from rig import CONTROL, Query, main, same, until
+from rig import CONTROL, Query, expect, main, same, until
 
 
 def case(site):
@@ -27,6 +27,8 @@ def case(site):
     replies = [client.read() for client in clients]
     same([], [reply for reply in replies if not reply.ok and (CONTROL or reply.code != "40001")], "other errors")
     same(sum(reply.ok for reply in replies), int(server.value("SELECT count(*) FROM reading")), "readings that were confirmed, and stored")
+    later = node.wire().insist(Query("BEGIN; INSERT INTO reading VALUES (2) ON CONFLICT DO NOTHING; COMMIT"))
+    expect("INSERT 0 1" in later.tags, f"a later transaction gets {later}")
 
 
 main(case)

@@ -8,15 +8,15 @@ Found by a model testing merged writes.
 
 import time
 
-from rig import CONTROL, Query, expect, main
+from rig import CONTROL, Query, expect, main, same
 
 SCHEMA = ["CREATE TABLE state (device int PRIMARY KEY, value text, at timestamptz DEFAULT now())"]
 ROW = "(EXCLUDED.device, EXCLUDED.value, EXCLUDED.at)" if CONTROL else "ROW(EXCLUDED.*)"
 
 
-def report(client, value):
+def report(value):
     insert = f"INSERT INTO state (device, value) VALUES (1, '{value}')"
-    return client.send(Query(f"{insert} ON CONFLICT (device) DO UPDATE SET (device, value, at) = {ROW} WHERE state.at < EXCLUDED.at"))
+    return Query(f"{insert} ON CONFLICT (device) DO UPDATE SET (device, value, at) = {ROW} WHERE state.at < EXCLUDED.at")
 
 
 def case(site):
@@ -24,22 +24,17 @@ def case(site):
     server.sql(*SCHEMA)
     held, other = site.proxy(server), site.proxy(server)
     older, newer = held.wire(), other.wire()
-
-    def confirmed(client, value):
-        while (reply := report(client, value).read()).code == "40001":  # a busy machine has held it
-            client.query("ROLLBACK")
-        assert reply.ok, reply
-
-    confirmed(older, "warm")
+    older.insist(report("warm"))
     held.console("PAUSE")
-    report(older, "older")
+    older.send(report("older"))
     time.sleep(1.5)
-    confirmed(newer, "newer")
+    newer.insist(report("newer"))
     held.console("RESUME")
     reply = older.read()
     assert reply.ok or reply.code == "40001", reply
     value = server.value("SELECT value FROM state")
     expect(value == "newer", f"the write that was sent 1.5 s earlier got {reply.tags}, and the stored state is {value!r}")
+    same(["INSERT 0 1"], older.insist(report("newest")).tags, "a later write")
 
 
 main(case)

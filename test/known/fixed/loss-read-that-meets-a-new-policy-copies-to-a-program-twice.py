@@ -9,7 +9,7 @@ Found by a model testing the fixes for merged reads.
 import pathlib
 import time
 
-from rig import CONTROL, Query, expect, main
+from rig import CONTROL, Query, expect, main, same
 
 
 def case(site):
@@ -31,11 +31,13 @@ def case(site):
             client.send(read)
         time.sleep(0.001 * (turn % 3))
         admin.must("COMMIT")
-        for client in crowd:
-            client.read()
-            client.close()
+        replies = [client.read() for client in crowd]
+        expect(all(reply.rows == [("1",)] or reply.code == "40001" and not CONTROL for reply in replies), f"{replies}")
         if (count := len(log.read_text().splitlines())) > len(crowd):
             twice.append(count)
+        for client in crowd:
+            same([("1",)], client.send(read).read().rows, "the next read")
+            client.close()
     expect(not twice, f"10 reads were logged {twice} times")
 
 

@@ -8,16 +8,14 @@ Found by a model testing merged writes.
 
 import time
 
-from rig import CONTROL, SYNC, Bind, Execute, Parse, expect, main
+from rig import CONTROL, SYNC, Bind, Execute, Parse, expect, main, same
 
 SCHEMA = ["CREATE TABLE readings (device int, at timestamptz(0), value int, PRIMARY KEY (device, at))"]
 
 
-def report(client, device, value):
+def report(device, value):
     at, word = ("now()", []) if CONTROL else ("$3", ["now"])
-    return client.send(
-        Parse(f"INSERT INTO readings (device, value, at) VALUES ($1, $2, {at}) ON CONFLICT DO NOTHING"), Bind(device, value, *word), Execute(), SYNC
-    )
+    return Parse(f"INSERT INTO readings (device, value, at) VALUES ($1, $2, {at}) ON CONFLICT DO NOTHING"), Bind(device, value, *word), Execute(), SYNC
 
 
 def case(site):
@@ -25,12 +23,10 @@ def case(site):
     server.sql(*SCHEMA)
     node = site.proxy(server)
     clients = [node.wire() for _ in range(4)]
-    while (reply := report(clients[0], -1, -1).read()).code == "40001":  # a busy machine has held it
-        clients[0].query("ROLLBACK")
-    assert reply.ok, reply
+    clients[0].insist(*report(-1, -1))
     node.console("PAUSE")
     for number, client in enumerate(clients):
-        report(client, 1, number)
+        client.send(*report(1, number))
         time.sleep(1.3)  # the device's own pace
     node.console("RESUME")
     replies = [client.read() for client in clients]
@@ -38,6 +34,7 @@ def case(site):
     confirmed = {number for number, reply in enumerate(replies) if reply.ok}
     lost = confirmed - {int(value) for (value,) in server.sql("SELECT value FROM readings")}
     expect(not lost, f"{len(lost)} of {len(confirmed)} readings that got success, sent 1.3 s apart, are not stored")
+    same(["INSERT 0 1"], clients[0].insist(*report(2, 0)).tags, "a later reading")
 
 
 main(case)

@@ -26,9 +26,7 @@ WARM_UP = 4
 def readings(server, endpoint):
     clients, paused = [endpoint.wire() for _ in range(4)], endpoint is not server
     for client, device in zip(clients, range(100, 100 + WARM_UP)):
-        while (reply := client.execute(INSERT, device)).code == "40001":  # a busy machine has held it
-            pass
-        assert reply.ok, reply
+        client.insist(Parse(INSERT), Bind(device), Execute(), SYNC)
     if paused:
         endpoint.console("PAUSE")
     replies = []

@@ -4,7 +4,7 @@ Control: the migration has committed before the Parse.
 Found by a model testing the fixes for migrations.
 """
 
-from rig import CONTROL, FLUSH, SYNC, Bind, Describe, Execute, Parse, Query, main, same, until
+from rig import CONTROL, FLUSH, SYNC, Bind, Describe, Execute, Parse, Query, expect, main, same, until
 
 INSERT, NOON = "INSERT INTO visits (at) VALUES ($1)", "2026-06-01T12:00:00Z"
 MIGRATE = "ALTER TABLE visits ALTER at TYPE timestamptz USING at AT TIME ZONE 'UTC'"
@@ -27,8 +27,10 @@ def case(site):
             )
         )
         reply = client.send(*[Bind(NOON), Execute()] * 3, SYNC).read()
-        assert migrator.read().ok and (reply.ok or reply.code == "0A000"), reply  # a clear refusal would do
-        return sorted({at for (at,) in server.sql("SELECT at AT TIME ZONE 'UTC' FROM visits")})
+        assert migrator.read().ok and (reply.ok or reply.code == "0A000"), reply
+        if not reply.ok:  # a clear refusal would do, once
+            expect((again := client.send(Parse(INSERT), *[Bind(NOON), Execute()] * 3, SYNC).read()).ok, f"the next try gets {again}")
+        return server.sql("SELECT at AT TIME ZONE 'UTC', count(*) FROM visits GROUP BY 1")
 
     same(stored(server), stored(site.proxy(server)), f"times in UTC of the confirmed inserts of {NOON}")
 

@@ -24,6 +24,8 @@ def play(server, node, may_refuse):
     expect(all(reply.ok or reply.code == "40001" and may_refuse for reply in replies), f"{replies}")
     accepted, stored = sum(reply.ok for reply in replies), len(server.sql("DELETE FROM reading RETURNING 1"))
     expect(accepted == stored, f"{accepted} of {CALLS} readings were accepted in a pause, and {stored} stored")
+    clients[0].insist(Query("SELECT report()"))
+    expect(server.sql("DELETE FROM reading RETURNING 1"), "a later reading is not stored")
     for client in clients:
         client.close()
 

@@ -7,7 +7,7 @@ Control: nothing is held, and each call is answered before the next is sent.
 
 import time
 
-from rig import CONTROL, Query, expect, main
+from rig import CONTROL, Query, expect, main, same
 
 DEVICES = 8
 
@@ -23,9 +23,7 @@ def case(site):
     node = site.proxy(server, "--max-backends", "60", "--max-hold", "1s")
     calls = [(device, value, node.wire()) for value in (1, 2) for device in range(1, DEVICES + 1)]
     for _, _, client in calls:
-        while (reply := client.query("SELECT report(0, 0)")).code == "40001":  # a busy machine has held it
-            pass
-        expect(reply.ok, f"{reply}")
+        client.insist(Query("SELECT report(0, 0)"))
     if not CONTROL:
         node.console("PAUSE")
     replies = []
@@ -42,6 +40,9 @@ def case(site):
     newest = dict.fromkeys(range(1, DEVICES + 1), 0) | {device: value for (device, value, _), reply in zip(calls, replies) if reply.ok}
     stored = {int(device): int(value) for device, value in server.sql("SELECT device, value FROM state")}
     expect(stored == newest, f"the newest accepted states are {newest}, and the stored ones {stored}")
+    for device, _, client in calls[:DEVICES]:
+        client.insist(Query(f"SELECT report({device}, 3)"))
+    same([("3",)], server.sql("SELECT DISTINCT value FROM state"), "the states after later calls")
 
 
 main(case)

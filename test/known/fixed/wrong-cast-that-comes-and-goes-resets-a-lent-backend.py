@@ -31,7 +31,7 @@ def case(site):
         server.sql(ddl)
         gates[n - 1].must("COMMIT")
     reply = clients[0].read()
-    expect(reply.code == "40001" or reply.rows == [(ZONES[0],)], f"a client in {ZONES[0]} got {reply}")
+    expect(reply.rows == [(ZONES[0],)], f"a client in {ZONES[0]} got {reply}")
 
 
 main(case)

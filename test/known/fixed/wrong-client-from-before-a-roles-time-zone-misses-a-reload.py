@@ -12,7 +12,8 @@ INSERT = "INSERT INTO t VALUES ('2030-01-01 00:00') RETURNING extract(epoch FROM
 def case(site):
     server = site.postgres(timezone="UTC")
     server.sql("CREATE ROLE app LOGIN; CREATE TABLE t (at timestamptz); GRANT ALL ON t TO app")
-    direct, proxied = server.wire(user="app", application_name="direct"), site.proxy(server).wire(user="app")
+    node = site.proxy(server)
+    direct, proxied = server.wire(user="app", application_name="direct"), node.wire(user="app")
     if not CONTROL:
         server.sql("ALTER ROLE app SET TimeZone = 'America/Lima'")
     server.sql("SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE usename = 'app' AND application_name <> 'direct'")
@@ -21,7 +22,7 @@ def case(site):
     assert until(lambda: direct.must("SHOW TimeZone") == [("Asia/Tokyo",)])
     shown = until(lambda: (reply := proxied.query("SHOW TimeZone")).rows != [("UTC",)] and reply, 60)
     if not CONTROL and shown and shown.code == "57P01":
-        return
+        direct, proxied = server.wire(user="app"), node.wire(user="app")
     same(direct.must(INSERT), proxied.must(INSERT), "the stored time")
 
 

@@ -36,7 +36,7 @@ def case(site):
     server.sql(SCHEMA)
     assert answer(server, server).rows == [(ZONES[0],)]
     reply = answer(server, site.proxy(server, "--max-backends=4"))
-    expect(reply.code == "40001" or reply.rows == [(ZONES[0],)], f"a client in {ZONES[0]} got {reply}")
+    expect(reply.rows == [(ZONES[0],)], f"a client in {ZONES[0]} got {reply}")
 
 
 main(case)

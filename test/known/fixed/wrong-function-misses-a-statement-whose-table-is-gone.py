@@ -18,9 +18,12 @@ def case(site):
         client.send(Parse("SELECT * FROM made WHERE n = $1", "s"), SYNC).read()
         if not CONTROL:
             server.sql("DROP TABLE made")
-        return client.query("SELECT names()")
+        without = client.query("SELECT names()")
+        server.sql(CREATE)
+        return without, client.query("SELECT names()")
 
-    direct, proxied = play(server), play(site.proxy(server))
+    (direct, direct_later), (proxied, later) = play(server), play(site.proxy(server))
+    same(direct_later.gist, later.gist, "once the table is back")
     if CONTROL or proxied.code != "0A000":
         same(direct.gist, proxied.gist)
 

@@ -29,9 +29,13 @@ def case(site):
     client.send(Query("COMMIT"))
     assert held.wait(60)
     node.process.kill(), node.process.wait()
-    paused = site.proxy(server, "--pause-timeout", "1s").wire(database="pgcarpool").query("PAUSE", timeout=60)
+    console = site.proxy(server, "--pause-timeout", "1s").wire(database="pgcarpool")
+    paused = console.query("PAUSE", timeout=60)
     arrive.set()
-    expect(not paused.ok or not until(lambda: server.sql("TABLE t"), 3), "a row was stored after PAUSE had returned")
+    expect(paused.code == "55000" or paused.ok and not until(lambda: server.sql("TABLE t"), 3), f"PAUSE gave {paused}, and then a row was stored")
+    del link._break
+    link.cut()
+    expect(until(lambda: console.query("PAUSE", timeout=60).ok, 60), "PAUSE fails although the links have ended")
 
 
 main(case)

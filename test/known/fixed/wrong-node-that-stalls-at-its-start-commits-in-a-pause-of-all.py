@@ -35,8 +35,10 @@ def case(site):
         goes_on.set()
         assert not CONTROL and until(late.ready, 30), "the node does not serve, even without the stall"
         return "the node served nobody before it had shown itself"
-    if (order := first.wire(database="pgcarpool").query("PAUSE ALL NODES", timeout=40)).code == "55000" and not CONTROL:
-        return "the order has failed"
+    console = first.wire(database="pgcarpool", timeout=40)
+    if (order := console.query("PAUSE ALL NODES")).code == "55000" and not CONTROL:  # it must succeed once the stall has ended
+        goes_on.set()
+        order = console.query("PAUSE ALL NODES")
     assert order.ok, order
     reply = client.query("INSERT INTO t VALUES (1)", timeout=2)
     expect(not server.sql("SELECT FROM t WHERE n = 1"), f"a row was committed after PAUSE ALL NODES had returned: {reply}")

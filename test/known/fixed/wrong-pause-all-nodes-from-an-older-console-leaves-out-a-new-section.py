@@ -22,8 +22,7 @@ def case(site):
     client.must("INSERT INTO ledger VALUES ('before')")
 
     order = (node.wire(database="pgcarpool") if CONTROL else console).query("PAUSE ALL NODES")
-    if not order.ok:
-        return f"the order gave {order}"
+    expect(order.ok, f"the order gave {order}")
     expect(not client.query("INSERT INTO ledger VALUES ('in the pause')", timeout=3).ok, "a row was confirmed after PAUSE ALL NODES had returned")
 
 

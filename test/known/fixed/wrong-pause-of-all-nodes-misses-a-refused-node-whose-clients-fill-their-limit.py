@@ -41,7 +41,7 @@ def case(site):
             break
         time.sleep(0.2)
     stored = server.value("SELECT count(*) FROM ledger WHERE entry = 'in the pause'")
-    expect(not paused.ok or stored == "0", f"PAUSE ALL NODES has succeeded, and the other node has stored {stored} rows since")
+    expect(paused.ok and stored == "0", f"PAUSE ALL NODES gave {paused}, and the other node has stored {stored} rows since")
 
 
 main(case)

@@ -38,11 +38,11 @@ def case(site):
     until(lambda: CONTROL or server.sql("SELECT FROM pg_stat_activity WHERE application_name LIKE 'pgcarpool standing in %'"))
 
     reply = first.wire(database="pgcarpool").query("PAUSE ALL NODES", timeout=40)
+    expect(reply.ok, f"PAUSE ALL NODES gave {reply}")
     paused, before = time.monotonic(), int(server.value("SELECT count(*) FROM ledger"))
     time.sleep(2)
     late, stored = sum(at > paused for at in acknowledged), int(server.value("SELECT count(*) FROM ledger")) - before
-    expect(not reply.ok or not stored, f"PAUSE ALL NODES has succeeded, and in the next 2 s the other node confirmed {late} inserts, and stored {stored}")
-    return f"{reply}"
+    expect(not stored, f"PAUSE ALL NODES has succeeded, and in the next 2 s the other node confirmed {late} inserts, and stored {stored}")
 
 
 main(case)

@@ -7,7 +7,7 @@ that is named in a subquery over f() is captured likewise, and rows go missing.
 Control: the new column has another name. The node may refuse the other with 0A000.
 """
 
-from rig import CONTROL, SYNC, Bind, Describe, Execute, Parse, main, same
+from rig import CONTROL, SYNC, Bind, Close, Describe, Execute, Parse, main, same
 
 
 def case(site):
@@ -19,13 +19,16 @@ def case(site):
     def use(client):
         return client.send(Bind(statement="s"), Execute(), SYNC).read().gist
 
-    for client in clients:
-        client.send(Parse("SELECT *, to_json(item)::text FROM f() item", "s"), Describe("S", "s"), SYNC).read()
-        use(client)
+    def prepare_and_use(client):
+        client.send(Close("S", "s"), Parse("SELECT *, to_json(item)::text FROM f() item", "s"), Describe("S", "s"), SYNC).read()
+        return use(client)
+
+    same(*map(prepare_and_use, clients), "before the change")
     server.sql(f"ALTER TABLE t ADD {'other' if CONTROL else 'item'} int")
     direct, proxied = ([use(client) for _ in range(3)][-1] for client in clients)
     if CONTROL or proxied[2] != ["0A000"]:
         same(direct, proxied)
+    same(*map(prepare_and_use, clients), "once it is prepared again")
 
 
 main(case)

@@ -13,8 +13,8 @@ def answers(endpoint):
     client, others, seen = endpoint.wire(), [], set()
     client.must(f"PREPARE p AS SELECT '{{{WORD}}}'::timestamptz[]")
     for _ in range(4):
-        if (reply := client.query("EXECUTE p")).code != "0A000":
-            seen.add(reply.rows[0][0])
+        expect((reply := client.query("EXECUTE p")).ok, f"a use gets {reply}")
+        seen.add(reply.rows[0][0])
         others.append(endpoint.wire())
         others[-1].must("BEGIN; SELECT 1")  # takes the backend that is idle
     return seen
@@ -24,7 +24,7 @@ def case(site):
     server = site.postgres(fsync="off")
     assert len(answers(server)) == 1
     seen = answers(site.proxy(server))
-    expect(len(seen) <= 1, f"one prepared statement gave {len(seen)} times, and directly one: {sorted(seen)}")
+    expect(len(seen) == 1, f"one prepared statement gave {len(seen)} times, and directly one: {sorted(seen)}")
 
 
 main(case)

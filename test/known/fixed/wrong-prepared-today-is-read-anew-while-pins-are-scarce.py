@@ -26,6 +26,9 @@ def case(site):
     direct, proxied = (client.query("EXECUTE day") for client in clients)
     if CONTROL or proxied.code != "0A000":
         same(direct.gist, proxied.gist)
+    for client in clients:
+        client.must("DEALLOCATE day; PREPARE day AS SELECT 'today'::date")
+    same(*(client.query("EXECUTE day").gist for client in clients), "once it is prepared again")
 
 
 main(case)

@@ -11,10 +11,10 @@ Control: no row limit.
 from rig import CONTROL, SYNC, Bind, Execute, Parse, main, same
 
 
-def outcome(server, endpoint, key):
+def outcome(server, endpoint, key, limited=not CONTROL):
     client = endpoint.wire()
     assert client.send(Parse("INSERT INTO t VALUES ($1) RETURNING id > 0", "add"), Parse("DELETE FROM t WHERE id = $1", "drop"), SYNC).read().ok
-    reply = client.send(Bind(key, statement="add"), Execute(rows=0 if CONTROL else 1), Bind(key, statement="drop"), Execute(), SYNC).read()
+    reply = client.send(Bind(key, statement="add"), Execute(rows=int(limited)), Bind(key, statement="drop"), Execute(), SYNC).read()
     return reply.code or reply.gist, server.value(f"SELECT count(*) FROM t WHERE id = {key}")
 
 
@@ -27,6 +27,7 @@ def case(site):
         proxied = outcome(server, node, key)
         if CONTROL or proxied != ("0A000", "0"):  # refused, and nothing is stored
             same(direct, proxied, "reply and rows left")
+    same(outcome(server, server, 5, limited=False), outcome(server, node, 6, limited=False), "without a row limit")
 
 
 main(case)

@@ -9,7 +9,7 @@ import os
 import signal
 import time
 
-from rig import CONTROL, Query, expect, main
+from rig import CONTROL, Query, expect, main, until
 
 
 def case(site):
@@ -36,6 +36,11 @@ def case(site):
     time.sleep(0.5)
     paused = console.query("PAUSE")
     if not paused.ok:
+        expect(paused.code == "55000", f"PAUSE gave {paused}")
+        send(signal.SIGCONT)
+        expect(until(lambda: console.query("PAUSE").ok, 60), "PAUSE still fails once the server runs again")
+        console.must("RESUME")
+        node.sql("INSERT INTO t SELECT 2")
         return f"PAUSE gave {paused}"
     before = "0"  # a stopped process has committed nothing
     time.sleep(1)

@@ -13,7 +13,7 @@ import signal
 import threading
 import time
 
-from rig import CONTROL, Query, expect, main
+from rig import CONTROL, Query, expect, main, until
 
 
 def case(site):
@@ -42,6 +42,11 @@ def case(site):
         threading.Timer(3, send, [signal.SIGCONT]).start()
     paused = console.query("PAUSE")
     if not paused.ok:
+        expect(paused.code == "55000", f"PAUSE gave {paused}")
+        send(signal.SIGCONT)
+        expect(until(lambda: console.query("PAUSE").ok, 60), "PAUSE still fails once the server runs again")
+        console.must("RESUME")
+        node.sql("INSERT INTO t SELECT 2")
         return f"PAUSE gave {paused}"
     before = server.value("SELECT count(*) FROM t WHERE v = 1") if CONTROL else "0"  # a stopped process has committed nothing
     time.sleep(1)
