@@ -201,6 +201,8 @@ func TestLoneRowIsStoredSoonAfterItsLockHasGone(t *testing.T) {
 				t.Errorf("the row has the outcome %d, %v after its lock has gone", r.Outcome, time.Since(began)-lock)
 			}
 			time.Sleep(time.Hour)
+			e.pauses.mu.Lock()
+			defer e.pauses.mu.Unlock()
 			if e.pauses.allBlocked != 0 || len(e.pauses.blocked) != 0 {
 				t.Errorf("%d rows still count as blocked", e.pauses.allBlocked)
 			}
