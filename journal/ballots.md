@@ -19,7 +19,7 @@ Rows were then on both sides before the operator had been asked. `loss-node-take
 Only the first was there before, and the others were weighed on paper.
 
 A node votes as soon as the successor has answered it, since its roll call may wait for the silent primary for much longer. Older processes of an upgraded node vote too, since the newest does not know their replies.
-A vote counts only where a node would refuse for its own commits: beside a silent host, and without `upstream-fenced`. An objection is remembered, so it outlasts the node that made it, until `USE`.
+A vote counts only where a node would refuse for its own commits: beside a silent host, and without `upstream-fenced`. An objection is remembered, so it outlasts the node that made it, until `USE`. A doubt that a silent standby's answer [would lift](confirmed-commits.md#leases-beside-a-synchronous-standby) is not.
 
 ## What it costs
 

@@ -15,6 +15,7 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/reach"
 	"github.com/pgcarpool/pgcarpool/internal/session/relay"
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/barrier"
 )
 
@@ -58,16 +59,17 @@ func (s *session) couldMerge(st *prepared.Statement) bool {
 // transactions has passed. The client's backend may be busy.
 func (s *session) secure(checked bool) error {
 	l := s.link
+	end := l.Work.Bookmark.LSN
 	if l.Risk(checked).NeedsBarrier() {
 		restart := s.holdIdleTimer()
-		if err := s.awaitBarrier(checked); err != nil {
+		if err := s.awaitBarrier(checked, &end); err != nil {
 			l.Work.Commits.Interrupted = true // so that the loss is uncertain
 			return l.Lose(err)
 		}
 		defer restart()
 	}
-	if b := l.Work.Bookmark; b.Generation != 0 && l.Work.Commits.MayHaveStored(l.Work.Reach.Kinds.Has(reach.Stores|plain.Unseen)) {
-		s.m.pool.NoteWrite(b)
+	if l.Work.Commits.MayHaveStored(l.Work.Reach.Kinds.Has(reach.Stores | plain.Unseen)) {
+		s.m.pool.NoteWrite(backend.Bookmark{Generation: l.Conn.Generation, LSN: end})
 	}
 	l.Work.Commits.NoteSecured()
 	return nil
@@ -82,14 +84,14 @@ func (s *session) holdIdleTimer() (restart func()) {
 	return s.link.HoldIdleTimer()
 }
 
-func (s *session) awaitBarrier(checked bool) error {
+func (s *session) awaitBarrier(checked bool, end *uint64) error {
 	l := s.link
 	if l.Work.Commits.Interrupted && l.Broken != nil {
 		return link.ErrUnreplicated
 	}
 	risk, mayReset := l.Risk(checked), l.Work.Reach.Kinds.Has(plain.Relaxes|plain.AnySetting)
 	doubt := barrier.Doubt{
-		Ticket: l.Work.Ticket, OnDisk: risk.OnDisk(),
+		Ticket: l.Work.Ticket, OnDisk: risk.OnDisk(), End: end,
 		Applies: risk.MayApply(s.signals.Cancelled()) || l.Conn.Applies(s.env.Settings) || mayReset && l.Conn.Applies(s.env.Given),
 		Spared:  func() bool { return risk.Spared(s.stillCannotSkip) },
 		Read:    func() bool { return risk.Read() && s.stillHolds() },

@@ -53,11 +53,14 @@ func (l *logical) secureCommit() error {
 
 // secure waits for a barrier. Without one, the client cannot be told of its success.
 func (l *logical) secure() error {
-	read := false
-	if l.barrier.Secure(l.staying, l.conn, barrier.Doubt{Ticket: l.ticket, Applies: l.conn.Applies(settings.Set{}), Spared: func() bool { read = l.onlyRead(); return read }}) != nil {
+	read, b := false, l.conn.Bookmark("", "")
+	if l.barrier.Secure(l.staying, l.conn, barrier.Doubt{Ticket: l.ticket, End: &b.LSN, Applies: l.conn.Applies(settings.Set{}), Spared: func() bool { read = l.onlyRead(); return read }}) != nil {
 		return l.tellUncertain()
 	}
-	l.dirty = l.dirty || !read
+	if !read {
+		l.dirty = true
+		l.pool.NoteWrite(b)
+	}
 	return nil
 }
 

@@ -86,7 +86,14 @@ type Doubt struct {
 	Applies  bool        // they were to wait until a standby shows them
 	Spared   func() bool // reports that if nothing has committed, they need no wait, whatever rows they have met
 	StandsIn bool        // the caller could use SecureBy, and so should not wait for a server that refuses the node
+	End      *uint64     // if it is set, gets a place in the log behind them, unless none is read
 	Read     func() bool // if it is set, reports that they have all but surely only read, and need not wait for a standby that is away
+}
+
+func (d Doubt) noteEnd(r *round) {
+	if d.End != nil {
+		*d.End = max(*d.End, r.end)
+	}
 }
 
 // Secure returns nil once all that conn has committed since the ticket is durable, and all that it has seen.
@@ -99,7 +106,10 @@ func (b *Barrier) Secure(ctx context.Context, conn *backend.Conn, d Doubt) error
 			r, err = b.looks.join(ctx, conn, d.mark)
 			return err
 		})
-		standby = standby || err == nil && !r.alone
+		if err == nil {
+			standby = standby || !r.alone
+			d.noteEnd(r)
+		}
 		if err == nil && r.conn.Witnesses(conn.Run(), d.at) && (r.alone && (r.flushed || d.OnDisk) || slices.Contains(r.quiet, d.mark) && d.Spared()) {
 			return nil
 		}
@@ -152,6 +162,8 @@ func (b *Barrier) await(ctx context.Context, conn *backend.Conn, d Doubt) error 
 	}
 	if err == nil && !r.conn.Witnesses(conn.Run(), d.at) {
 		return errCrashed
+	} else if err == nil {
+		d.noteEnd(r)
 	}
 	return err
 }
@@ -188,7 +200,9 @@ func (b *Barrier) commitAfter(ctx context.Context, r *round, last string) (err e
 		if r.conn, release, err = b.connection(ctx, r.client); err != nil {
 			return errors.Join(ErrNoBackend, err)
 		}
-		b.count.Inc()
+		if b.count.Inc(); b.pool.Down() && r.conn.TakesBookmarks() {
+			r.end = readEnd(ctx, r.conn)
+		}
 		err = backend.Barrier(func(sql string) error { _, err := r.conn.Script(ctx, sql+last); return err })
 		if err != nil && ctx.Err() != nil { // a process that waits for a standby does not notice the close
 			_ = r.conn.Cancel(context.WithoutCancel(ctx)) // the server may be gone

@@ -25,6 +25,9 @@ WHERE CASE WHEN ` + backend.StandbySQL + ` AND pg_catalog.int8lt(pg_catalog.int8
   SELECT FROM (SELECT pg_catalog.pg_snapshot_xip(mark) UNION ALL SELECT pg_catalog.generate_series(first, latest)::pg_catalog.text::pg_catalog.xid8) ended (id)
   WHERE pg_catalog.textne(pg_catalog.pg_xact_status(id), 'committed') IS NOT TRUE) END`
 
+// endSQL adds the end of the log, as a negative place.
+const endSQL = " UNION ALL SELECT ('0/0' OPERATOR(pg_catalog.-) " + backend.LogEndSQL + ")::pg_catalog.int8, NULL"
+
 func (b *Barrier) look(ctx context.Context, r *round) error {
 	return b.pool.WithOwn(context.WithoutCancel(ctx), func(ctx context.Context, conn *backend.Conn) error {
 		// A server that has crashed hands out IDs again.
@@ -33,17 +36,33 @@ func (b *Barrier) look(ctx context.Context, r *round) error {
 		for i, m := range marks {
 			snapshots[i] = m.Snapshot
 		}
-		rows, err := conn.QueryPrepared(ctx, lookSQL, strings.Join(snapshots, " "))
+		sql := lookSQL
+		if conn.TakesBookmarks() {
+			sql += endSQL
+		}
+		rows, err := conn.QueryPrepared(ctx, sql, strings.Join(snapshots, " "))
+		conn.NoteBookmarkError(err)
 		r.conn = conn
 		for _, row := range rows {
-			if place, _ := strconv.Atoi(row[0]); place > 0 {
+			switch place, _ := strconv.ParseInt(row[0], 10, 64); {
+			case place > 0:
 				r.quiet = append(r.quiet, marks[place-1])
-			} else {
+			case place < 0:
+				r.end = uint64(-place)
+			default:
 				r.alone, r.flushed = true, row[1] == "t"
 			}
 		}
 		return err
 	})
+}
+
+// readEnd is for a commit that no look has gone before.
+func readEnd(ctx context.Context, conn *backend.Conn) uint64 {
+	if rows, _ := conn.Script(ctx, "SELECT "+backend.LogEndSQL); len(rows) == 1 {
+		return conn.Bookmark(rows[0][0], "").LSN
+	}
+	return 0
 }
 
 const onlyReadsSQL = `SELECT WHERE NOT EXISTS (SELECT FROM pg_catalog.pg_lock_status()

@@ -26,6 +26,7 @@ type round struct {
 	conn    *backend.Conn
 	alone   bool            // no standby is named
 	flushed bool            // and the disk has the whole log
+	end     uint64          // of the log, or 0 if it has not been read
 	quiet   []*backend.Mark // those since which nothing has committed
 
 	err     error

@@ -17,10 +17,11 @@ import (
 const (
 	agrees  = "pgcarpool agrees"
 	objects = "pgcarpool misses commits"
+	doubts  = "pgcarpool misses a standby" // whose answer may yet clear the server, so this is not remembered
 
 	// tallySQL also says whether a node uses the server already.
 	tallySQL = "SET LOCAL exit_on_error = off; " + backend.Alike + `SELECT count(*) FILTER (WHERE application_name = '` + agrees + `'),
-bool_or(application_name = '` + objects + `'), bool_or(starts_with(application_name, '` + backend.NodePrefix + `'))
+bool_or(application_name = '` + objects + `'), bool_or(starts_with(application_name, '` + backend.NodePrefix + `')), bool_or(application_name = '` + doubts + `')
 FROM pg_stat_get_activity(NULL) WHERE usesysid = to_regrole(quote_ident(%s))`
 
 	// ballotTime lets a node whose primary is silent end one search, and begin the next. One that takes longer may have died too.
@@ -34,19 +35,29 @@ type ballot struct {
 	conn *backend.Conn
 }
 
-// vote takes a server that takes writes. It does nothing unless that may be the primary's successor.
-func (u *Upstream) vote(ctx context.Context, r Report) {
+// vote does nothing unless a server may be the primary's successor. It takes the reports of all hosts, or nil if they are yet to come.
+func (u *Upstream) vote(ctx context.Context, r Report, all []Report) {
+	if r.State != Writable {
+		return
+	}
 	u.mu.Lock()
 	u.gatherReplies()
 	m := u.memory
+	escapes := all != nil && u.history.senders.mayEscape(m, all)
 	u.mu.Unlock()
 	if u.Generation() == 0 || u.Config().Standby || u.Config().Fenced || r.Started == m.Started || m.isAtPrimary(r) ||
 		!m.isHome(r.Place) || m.succeeds(r.Place) || m.sighting(r.Run).Dismissed {
 		return
 	}
 	name, b := agrees, &u.ballot
-	if _, lacks := m.missing(r); lacks {
+	switch _, lacks := m.missing(r); {
+	case lacks:
 		name = objects
+	case !r.lacks(m.Awaited):
+	case all == nil:
+		return
+	case escapes:
+		name = doubts
 	}
 	if name == agrees && u.nodes() == 1 || !b.TryLock() {
 		return
@@ -81,7 +92,7 @@ func (b *ballot) withdraw() {
 }
 
 // tally waits for the votes on a successor, and notes if one is against it.
-func (u *Upstream) tally(ctx context.Context, successor answer) error {
+func (u *Upstream) tally(ctx context.Context, successor *answer) error {
 	ctx, cancel := context.WithTimeout(ctx, ballotTime+u.Config().ConnectTimeout)
 	defer cancel()
 	sql := fmt.Sprintf(tallySQL, sqltext.QuoteLiteral(u.Own().User))
@@ -93,10 +104,13 @@ func (u *Upstream) tally(ctx context.Context, successor answer) error {
 			return nil
 		case err != nil:
 			return err
-		case len(rows) != 1 || len(rows[0]) != 3:
+		case len(rows) != 1 || len(rows[0]) != 4:
 			return backend.ErrShape
 		case rows[0][1] == "t":
 			u.objected.Store(&successor.Started)
+			return nil
+		case rows[0][3] == "t":
+			successor.Objected = true
 			return nil
 		case late, u.nodes() == 1, rows[0][2] == "t", q.number(rows[0][0]) >= uint64(u.nodes()):
 			return nil

@@ -70,6 +70,12 @@ func (u *Upstream) flushed() uint64 {
 	return u.history.flushed
 }
 
+func (u *Upstream) lastSenders() senders {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.history.senders
+}
+
 // TakeDoubts returns each once. It takes when a pause took hold, or zero. A switchover has lost nothing if the primary has passed a check
 // since then, and the successor's log ends where that saw the primary's, or the servers withhold their positions.
 func (u *Upstream) TakeDoubts(stillSince Moment) (doubts []Doubt) {
@@ -278,10 +284,10 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 		return backend.ErrShape
 	}
 	var q questions
-	row := rows[0]
+	row, last := rows[0], u.lastSenders()
 	r := reading{
 		milestone: milestone{lsn: q.number(row[4]), horizon: c.Bookmark("", row[5]).Horizon, before: moment, seal: readCommitSeal(ctx, c), snapshot: row[3], quiet: row[2] == "t"},
-		began:     began, senders: readSenders(ctx, c), awaits: row[1] == "t", flushed: q.number(row[0]), fileSize: q.number(row[6]),
+		began:     began, senders: readSenders(ctx, c, last), awaits: row[1] == "t", flushed: q.number(row[0]), fileSize: q.number(row[6]),
 	}
 	u.mu.Lock()
 	ended := endedBetween(u.history.snapshot, r.snapshot)

@@ -93,6 +93,7 @@ type failover struct {
 	promised int                 // likewise, of those that the node must know of
 	needed   int                 // the most that the node may ask for
 	relied   int                 // the length of the log with the last commit that anyone was told of
+	leased   int                 // its length at the last reply of a lease, if no check has followed
 	slots    bool                // the standbys have them
 }
 
@@ -138,7 +139,7 @@ func (f *failover) acknowledge() {
 			f.promised = max(f.promised, t.committed)
 		case byLease:
 			f.node.NoteWrite(backend.Bookmark{Generation: 1, LSN: f.log.end()})
-			if !f.awaits {
+			if f.promised, f.leased = max(f.promised, t.committed), len(f.log); !f.awaits {
 				f.needed = len(f.log)
 			}
 		}
@@ -160,7 +161,10 @@ func (f *failover) check() {
 	if r.senders.pids = "{1,2}"; f.slots {
 		r.senders.all = []sender{{"b", f.log[:f.received[0]].end()}, {"c", f.log[:f.received[1]].end()}}
 	}
-	f.promised = max(f.promised, f.relied)
+	if r.senders.names, r.senders.takers, r.senders.awaited = "ANY 1 (b, c)", 2, []string{"", ""}; f.slots {
+		r.senders.awaited = []string{"b", "c"}
+	}
+	f.promised, f.leased = max(f.promised, f.relied), 0
 	f.node.takeReading(r)
 	shown := f.visible
 	if f.awaits && f.slots { // they show that any commit past this has waited for no standby
@@ -171,7 +175,7 @@ func (f *failover) check() {
 
 func (f *failover) standby(i int, received, applied modelLog) Report {
 	address := string(rune('b' + i))
-	return Report{Run: Run{Place{address, "home", 1}, address}, State: Standby, Asked: f.now, LSN: received.end(), Replay: applied.replay(received), Outcomes: applied.outcomes(inProgress), Streams: true}
+	return Report{Run: Run{Place{address, "home", 1}, address}, State: Standby, Asked: f.now, Slot: address, LSN: received.end(), Replay: applied.replay(received), Outcomes: applied.outcomes(inProgress), Streams: true}
 }
 
 func (f *failover) standbyNow(i int) Report {
@@ -233,9 +237,13 @@ func playFailover(seed uint64, blind func(*Memory, *Report)) (result string, fau
 	}
 	f.node.gatherReplies()
 	m, reports := f.node.memory, []Report{{Run: Run{Place: Place{Address: "a"}}, State: Silent, Asked: f.now}, successor, mate}
+	if !mate.answers() { // it may be the one that has been waited for
+		f.needed = max(f.needed, f.leased)
+	}
+	reports[1].Escapes = f.node.history.senders.mayEscape(m, reports)
 	if f.IntN(3) == 0 { // a second node chooses, which has made the same checks, but has had no reply
-		_, reports[1].Objected = m.missing(successor)
-		m.Replied = nil
+		_, reports[1].Objected = m.missing(reports[1])
+		m.Replied, m.Awaited = nil, Commit{}
 	}
 	for i := range reports {
 		blind(&m, &reports[i])
@@ -283,6 +291,7 @@ func TestFailoverModelCatchesBrokenRules(t *testing.T) {
 	for name, blind := range map[string]func(*Memory, *Report){
 		"replies count for nothing":       func(m *Memory, _ *Report) { m.Replied = nil },
 		"nor do other nodes' votes":       func(_ *Memory, r *Report) { r.Objected = false },
+		"nor do leases that have waited":  func(m *Memory, _ *Report) { m.Awaited = Commit{} },
 		"nor do others' commits":          func(m *Memory, _ *Report) { m.Confirmed = Commit{} },
 		"any commit that is seen counts":  func(m *Memory, _ *Report) { m.Confirmed = m.Seen },
 		"outcomes are not compared":       func(_ *Memory, r *Report) { r.Outcomes = Outcomes{} },

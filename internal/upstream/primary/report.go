@@ -72,6 +72,7 @@ type Report struct {
 	Recalled  map[uint64]outcome // of the commits that the node has seen, where Outcomes do not reach
 	Descends  bool               // it has been promoted, and is known to continue the primary's history
 	Stuck     bool               // it can confirm nothing, for want of a synchronous standby
+	Escapes   bool               // a commit that has waited for a standby may be on none that answers
 	Objected  bool               // another node has said that it lacks commits
 	Witnessed bool               // another node uses this run, and has evidence that covers the same hosts
 	Ordered   bool               // by the operator's word

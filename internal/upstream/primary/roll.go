@@ -113,8 +113,10 @@ func (r *roll) choose(ctx context.Context) Choice {
 	r.u.mu.Lock()
 	r.u.gatherReplies()
 	m, inherited, follows := r.u.memory, r.u.inherited, r.u.appointed != nil
+	escapes := r.u.history.senders.mayEscape(m, reports)
 	for i, a := range r.answers {
-		reports[i].Objected = objected != nil && *objected == a.Started
+		reports[i].Escapes = escapes
+		reports[i].Objected = a.Objected || objected != nil && *objected == a.Started
 		reports[i].Descends = a.State == Writable && r.u.history.descends(m.Progress, m.sighting(a.Run), a, r.orders.Paused)
 	}
 	r.u.mu.Unlock()
@@ -141,9 +143,12 @@ func (r *roll) conclude(ctx context.Context) (*backend.Conn, error) {
 		return r.takeBackend(errOvertaken)
 	}
 	was, choice := u.Memory(), r.choose(ctx)
+	for _, a := range r.answers {
+		u.vote(ctx, a.Report, r.reports())
+	}
 	i := slices.IndexFunc(r.answers, func(a answer) bool { return a.Address == choice.Memory.Address })
 	if choice.Evidence == Watched && !r.orders.Fenced && r.answers[i].conn != nil {
-		if err := u.tally(ctx, r.answers[i]); err != nil {
+		if err := u.tally(ctx, &r.answers[i]); err != nil {
 			return nil, fmt.Errorf("%s: %w", r.answers[i].Address, err)
 		}
 		choice = r.choose(ctx)

@@ -13,8 +13,14 @@ import (
 // has it, and a standby shows its primary_slot_name. A name would not do, since a standby's copy inherits that.
 
 const sendersSQL = `SELECT s.slot_name, s.restart_lsn OPERATOR(pg_catalog.-) '0/0',
-ARRAY(SELECT pid FROM pg_catalog.pg_stat_get_wal_senders())
+ARRAY(SELECT pid FROM pg_catalog.pg_stat_get_wal_senders()), pg_catalog.current_setting('synchronous_standby_names')
 FROM (SELECT) one LEFT JOIN pg_catalog.pg_get_replication_slots() s ON s.active AND s.datoid IS NULL`
+
+// takersSQL takes synchronous_standby_names. It returns the senders that may feed a standby or be waited for: the slot of each, and whether it may be waited for.
+const takersSQL = `SELECT s.slot_name, named FROM pg_catalog.pg_stat_get_wal_senders() w JOIN pg_catalog.pg_stat_get_activity(NULL) a USING (pid)
+LEFT JOIN pg_catalog.pg_get_replication_slots() s ON pg_catalog.int4eq(s.active_pid, pid) AND s.datoid IS NULL,
+LATERAL (SELECT pg_catalog.textlike($1, '%*%') OR pg_catalog.int4gt(pg_catalog.strpos(pg_catalog.lower($1), pg_catalog.lower(pg_catalog.replace(a.application_name, '"', '""'))), 0)) is_ (named)
+WHERE named OR a.datid IS NULL`
 
 // sender is one of the primary's replication connections that has a slot.
 type sender struct {
@@ -26,18 +32,46 @@ type sender struct {
 type senders struct {
 	all  []sender
 	pids string // of those without a slot too
+
+	names   string   // synchronous_standby_names
+	takers  int      // how many may feed a standby, or be waited for
+	awaited []string // the slot of each that may be waited for, or ""
 }
 
 // readSenders returns none if the server does not tell. A lost backend fails the next check.
-func readSenders(ctx context.Context, c *backend.Conn) (s senders) {
+func readSenders(ctx context.Context, c *backend.Conn, last senders) (s senders) {
 	rows, _ := c.QueryIfAllowed(ctx, sendersSQL)
 	for _, row := range rows {
-		if s.pids = row[2]; row[0] != "" {
+		if s.pids, s.names = row[2], row[3]; row[0] != "" {
 			flushed, _ := strconv.ParseUint(row[1], 10, 64)
 			s.all = append(s.all, sender{row[0], flushed})
 		}
 	}
+	if s.names == "" {
+		return s
+	} else if s.pids == last.pids && s.names == last.names && len(s.all) == len(last.all) && last.takers > 0 {
+		s.takers, s.awaited = last.takers, last.awaited
+		return s
+	}
+	rows, _ = c.QueryIfAllowed(ctx, takersSQL, s.names)
+	for _, row := range rows {
+		if s.takers++; row[1] == "t" {
+			s.awaited = append(s.awaited, row[0])
+		}
+	}
 	return s
+}
+
+// mayEscape reports whether a commit may have waited only for standbys that do not answer. It takes the reports of all hosts.
+func (s senders) mayEscape(m Memory, reports []Report) bool {
+	others := slices.DeleteFunc(slices.Clone(reports), m.isAtPrimary)
+	if len(s.awaited) == 0 || slices.Contains(s.awaited, "") { // only their number tells, which a cascade can make match
+		return s.takers > len(others) || slices.ContainsFunc(others, func(r Report) bool { return !r.answers() })
+	}
+	silent := slices.DeleteFunc(slices.Clone(s.awaited), func(slot string) bool {
+		return slices.ContainsFunc(others, func(r Report) bool { return r.answers() && m.slotOf(r) == slot })
+	})
+	return len(silent) >= backend.Quorum(s.names)
 }
 
 // feed reports whether a server with a slot's name, and the log up to lsn, is the standby of one of them.

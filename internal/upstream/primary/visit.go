@@ -87,8 +87,8 @@ func (u *Upstream) visit(ctx context.Context, address string, by caller) answer 
 		a.Report = blank
 		return u.read(c, &a, by)
 	})
-	if a.State == Writable && (err == nil || errors.Is(err, errNotAppointed) && by.kind == backend.Own) {
-		u.vote(ctx, a.Report)
+	if err == nil || errors.Is(err, errNotAppointed) && by.kind == backend.Own {
+		u.vote(ctx, a.Report, nil)
 	}
 	if a.conn, a.err = conn, err; err != nil && (!errors.Is(err, backend.ErrNotPrimary) || a.Started == "") {
 		a.Report = blank

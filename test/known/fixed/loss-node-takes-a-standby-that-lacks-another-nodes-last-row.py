@@ -46,7 +46,7 @@ def case(site):
         idle.use(standby)
         writer.use(standby)  # its list of hosts differs
     assert until(lambda: writer.ready() and idle.ready(), 60)
-    assert until(lambda: not standby.sql("SELECT FROM pg_stat_activity WHERE application_name IN ('pgcarpool agrees', 'pgcarpool misses commits')"), 60)
+    assert until(lambda: not standby.sql("SELECT FROM pg_stat_activity WHERE application_name ~ '^pgcarpool (agrees|misses)'"), 60)
 
 
 main(case)
