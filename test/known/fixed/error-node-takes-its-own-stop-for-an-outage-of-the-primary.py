@@ -17,6 +17,7 @@ def case(site):
     for _ in range(4):
         link = site.relay(server)
         nodes.append((site.proxy(link), link))
+    server.await_check()  # so that no login is under way
     for node, link in nodes:
         asked, stopped = threading.Event(), threading.Event()
 

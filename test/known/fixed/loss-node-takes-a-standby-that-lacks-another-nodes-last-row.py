@@ -5,12 +5,15 @@ Control: the standby has the row.
 Found by a model reading the rules for failovers.
 """
 
+import signal
 import threading
+import time
 
 from rig import CONTROL, HOST, expect, main, until
 
 
-def case(site):
+def fail_over(site, loses):
+    """Returns the promoted standby, both nodes, and when the promotion began. It stops the idle one if the row is lost, and else the writer."""
     primary = site.postgres(autovacuum="off")
     primary.sql("CREATE TABLE t (v text)")
     stream, standby = site.relay(primary), primary.backup(standby=True)
@@ -29,24 +32,35 @@ def case(site):
 
     caught_up()
     blind.set()  # it stands for the time between two health checks
-    if not CONTROL:
+    if loses:
         stream.down.clear()
     client.must("INSERT INTO t VALUES ('last')")
-    if CONTROL:
+    if not loses:
         caught_up()
+    (idle if loses else writer).signal(signal.SIGSTOP)
     primary.stop("immediate")
     stream.cut()
+    began = time.monotonic()
     standby.promote()
+    return standby, writer, idle, began
 
-    assert until(lambda: all(standby.port in node.taken() or "lacks commits" in node.get("/readyz")[1] for node in (writer, idle)), 60), idle.get("/readyz")
-    expect(
-        standby.port not in idle.taken() or standby.sql("SELECT FROM t WHERE v = 'last'"), "a node uses a server that lacks a row which another has confirmed"
-    )
+
+def case(site):
+    standby, writer, idle, _ = fail_over(site, not CONTROL)
+    assert until(lambda: CONTROL or "lacks commits" in writer.get("/readyz")[1], 60), writer.get("/readyz")
+    writer.signal(signal.SIGCONT), idle.signal(signal.SIGCONT)
+    assert until(lambda: standby.port in idle.taken() or idle.awaits_operator(), 60), idle.get("/readyz")
+    has_row = standby.sql("SELECT FROM t WHERE v = 'last'")
+    expect(standby.port not in idle.taken() or has_row, "a node uses a server that lacks a row which another has confirmed")
     if not CONTROL:
-        idle.use(standby)
-        writer.use(standby)  # its list of hosts differs
+        idle.use(standby), writer.use(standby)  # their lists of hosts differ
     assert until(lambda: writer.ready() and idle.ready(), 60)
     assert until(lambda: not standby.sql("SELECT FROM pg_stat_activity WHERE application_name ~ '^pgcarpool (agrees|misses)'"), 60)
+
+    standby, _, idle, began = fail_over(site, False)
+    assert until(lambda: standby.port in idle.taken() or idle.awaits_operator(), 60), idle.get("/readyz")
+    expect(standby.port not in idle.taken() or time.monotonic() - began > 2.5, "a node has not waited for one that says nothing")
+    expect(standby.port in idle.taken() or "another node" not in idle.get("/readyz")[1], "silence counts as an objection")
 
 
 main(case)
