@@ -6,6 +6,6 @@ Case: `error-node-takes-its-own-stop-for-an-outage-of-the-primary`. Found by a m
 
 **Cause.** A check's deadline passed while the node did not run.
 
-**Fix.** A check that notices its deadline over a second late is repeated on a new backend. A stop during the node's own login still counts as an outage, until the next dial.
+**Fix.** A ticker shows that the process has been stopped. A check or a login of the node's own that fails across such a stop is repeated. The first fix looked only at how late a check's deadline was noticed, and missed a stop in a login.
 
 **Test.** The case.

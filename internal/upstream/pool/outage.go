@@ -31,21 +31,18 @@ func (p monitored) OwnLoginWrites() bool {
 	return p.stamps.Triggered(own.Database)
 }
 
-// overslept is how long past its deadline only a node that was stopped notices that.
-const overslept = time.Second
-
 func (p monitored) WithOwn(ctx context.Context, fresh bool, check func(*backend.Conn) error) error {
+	began := time.Now()
 	lease, err := p.acquireOwn(ctx, Request{New: fresh})
 	if err != nil {
 		return p.unchecked(err)
 	}
 	insist := uncancelled(func(_ context.Context, conn *backend.Conn) error { return check(conn) })
-	began := time.Now()
 	if err = insist(ctx, lease.Conn); err == nil {
 		lease.Release()
 		return nil
 	}
-	if backend.IsTimeout(err) && time.Since(began) > p.connectTimeout()+overslept { // the answer may have come while the node did not run
+	if p.pulse.stoppedSince(began) {
 		lease.Discard()
 		return p.WithOwn(ctx, true, check)
 	}

@@ -49,6 +49,7 @@ type Pool struct {
 	stillSince atomic.Uint64             // see Tell
 	resumed    atomic.Pointer[time.Time] // when the last pause ended
 	orphans    atomic.Pointer[gate.Orphans]
+	pulse      pulse
 	straysMu   sync.Mutex
 	strays     *gate.Orphans // see currentStrays
 
@@ -112,6 +113,7 @@ func New(config Config, upstream *primary.Upstream, reg prometheus.Registerer, l
 	p.configure(config)
 	p.register(reg)
 	p.workers.Go(p.sweepLoop)
+	p.workers.Go(func() { p.pulse.run(p.ctx) })
 	p.workers.Go(func() { p.monitor.Run(p.ctx) })
 	return p, nil
 }

@@ -1,4 +1,4 @@
-"""A node is stopped for longer than connect-timeout while a health check is under way. The primary answers that at once. When the node goes on,
+"""A node is stopped for longer than connect-timeout while a health check or its own login is under way. The primary answers that at once. When the node goes on,
 it finds its deadline passed, logs an outage and fails /readyz, though the answer lies in its socket. Which it sees first is chance, so there are several nodes.
 
 Control: the same, with a stop of 2 s.
@@ -17,7 +17,7 @@ def case(site):
     for _ in range(4):
         link = site.relay(server)
         nodes.append((site.proxy(link), link))
-    server.await_check()  # so that no login is under way
+    server.await_check()
     for node, link in nodes:
         asked, stopped = threading.Event(), threading.Event()
 
