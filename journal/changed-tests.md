@@ -633,3 +633,13 @@ We searched the fixed cases for 40001, 0A000, 28000, 55000 and 57P01, and for a 
 The others already demand that ordinary work succeeds, or that a refusal names its reason.
 
 One showed a false error that it had always excused: [a function's `EXECUTE` between two `LOCK`s](../test/known/cases/error-function-cannot-execute-a-statement-between-two-locks.py). That is now an open case, and the call must succeed without them.
+
+## Failovers, orders and upgrades
+
+| Test | Change |
+|---|---|
+| `TestSuccessorIsTakenIfAndOnlyIfItHasTheCommits` | It works out what a node may ask for, which it took from the node. It now also demands a lease's commit beside a synchronous standby, and lets a node ask for that lease's place while the other standby is silent. In a third of the seeds a second node chooses |
+| `error-upgrade-by-the-changelog-ends-all-clients-for-a-changed-url` | It upgraded from an older program, which ends its own clients, and was skipped in CI. It now upgrades from this one, changes the database too, and checks each client's setting |
+| `error-node-takes-its-own-stop-for-an-outage-of-the-primary` | Four nodes are stopped once, each behind an answer that is on its way. One used to be stopped three times, in 45 s |
+| `error-pause-all-nodes-fails-behind-a-new-dump-after-a-clean-upgrade`, `tool-explain-says-merged-for-reads-that-never-merge` | Stricter: a transaction is open across the upgrade, and a role lacks the right |
+| Those of `explain`, the URL, the unlogged table, and the refused node that can get no backend | They no longer run under the default limits, and were right under those once |
