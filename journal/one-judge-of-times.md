@@ -67,6 +67,20 @@ These have lines in late.sql, and no case:
 | An update whose trigger only keeps its stamp rising | Refused | Yes |
 | River's cancel, retry and completion | Refused, since the function of a partial index could get any value | Yes |
 
+## Rows and their fields
+
+A model that ran real libraries and the usual audit triggers found four kinds of plain work refused, all of which 0.4.0 served. Each packs the clock into a row or a list beside a key.
+What the judge cannot follow is *loose*, so that any name may have it. One loose clock and one cast anywhere made every key a rounded time.
+
+| Option | Outcome |
+|---|---|
+| List more functions and types that keep a time whole | Built. It made the short imitation of graphile-worker pass, and none of six statements on its real schema |
+| Keep a loose clock from keys that are not times | Not built. `job_key := to_char(now(), 'HH24:MI:SS')` would be lost |
+| Follow each field by its name, and list the ways in which it can be renamed | Built. A second model found four more ways in twenty minutes, each a silent loss |
+| Follow each field by its name only where its statement has no star, and leave it loose elsewhere | Chosen. All six pass, and the key of seconds is still refused |
+
+We had made the very mistake that this judge was built to end. Each narrowing needs a second reader who looks for losses.
+
 ## What is left
 
 - A key of `timestamp(3) DEFAULT now()` counts as one in seconds, because of the default's cast. That errs toward refusing.

@@ -61,15 +61,33 @@ func (f *flow) namesValues(c cursor) bool {
 	if !list.done() {
 		return false
 	}
-	for _, row := range rows {
-		for i, value := range row {
-			o := f.read(value, false)
-			f.define(spring{aName, columns[i]}, o)
-			f.define(spring{aField, columns[i]}, o)
+	for i, name := range columns {
+		var o origins
+		for _, row := range rows {
+			o = append(o, f.read(row[i], false)...)
 		}
+		f.unpacked[whole] = append(f.unpacked[whole], f.field(name, o)...)
 	}
-	for _, name := range columns {
-		f.rowFields, f.unpacked[whole] = append(f.rowFields, from(aField, name)...), append(f.unpacked[whole], from(aField, name)...)
+	return true
+}
+
+// field notes what a field of a row has, and returns what stands for it.
+func (f *flow) field(name string, o origins) origins {
+	if _, known := f.defined[spring{aField, name}]; !known {
+		f.unpacked[name], f.rowFields = append(f.unpacked[name], from(aField, name)...), append(f.rowFields, from(aField, name)...)
+	}
+	f.define(spring{aField, name}, o)
+	return from(aField, name)
+}
+
+// usesNamesAlone reports whether the statement at c has no star and no TABLE. That of an insert's RETURNING has only its target's columns.
+func usesNamesAlone(c cursor) bool {
+	statement := c.takeStatement()
+	inserts := statement.has("insert", "into")
+	for ; !statement.done(); statement.advance() {
+		if statement.is("table") || statement.next().is("*") && (statement.is("select", "distinct", "all", ",", ".", ")") || statement.is("returning") && !inserts) {
+			return false
+		}
 	}
 	return true
 }

@@ -119,11 +119,8 @@ func (f *flow) takeTypedRow(c *cursor) (fields origins) {
 		if !field.keepsTime() {
 			o.via(cut)
 		}
-		f.define(spring{aName, field.name}, o)
-		f.define(spring{aField, field.name}, o)
-		fields = append(fields, from(aField, field.name)...)
+		fields = append(fields, f.field(field.name, o)...)
 	}
-	f.rowFields = append(f.rowFields, fields...)
 	return fields
 }
 
@@ -292,10 +289,33 @@ func (f *flow) name(c *cursor) origins {
 		return origins{{spring: argumentOf(f.body.name, name)}}
 	case f.body.arguments[parts[0]]:
 		return origins{{spring: argumentOf(f.body.name, parts[0])}, {spring: spring{aName, name}}}
-	case len(parts) > 1 && f.defined[spring{aName, parts[0]}] != nil: // a field of a variable
-		return slices.Concat(from(aName, name), from(aName, parts[0]))
+	case name == star && f.wholeOf(parts[0]) != nil, len(parts) == 1 && f.defined[fieldsOf(name)] != nil:
+		return append(f.wholeOf(parts[0]), strand{spring: spring{aName, name}})
+	case len(parts) > 1:
+		return f.fieldOf(parts[0], name)
 	}
 	return from(aName, name)
+}
+
+// fieldsOf stands for all that code gives to single fields of a variable.
+func fieldsOf(variable string) spring { return spring{aName, variable + "."} }
+
+// wholeOf returns what code has given to a variable or to its fields, or nil.
+func (f *flow) wholeOf(variable string) (o origins) {
+	for _, s := range []spring{{aName, variable}, fieldsOf(variable)} {
+		if f.defined[s] != nil {
+			o = append(o, strand{spring: s})
+		}
+	}
+	return o
+}
+
+// fieldOf returns a column of some table, or a field of a variable, which may have been given a whole row.
+func (f *flow) fieldOf(owner, name string) origins {
+	if f.defined[spring{aName, owner}] == nil {
+		return from(aName, name)
+	}
+	return slices.Concat(from(aName, name), from(aName, owner))
 }
 
 // call passes the arguments of one.

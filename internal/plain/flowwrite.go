@@ -63,7 +63,7 @@ func isSpread(c cursor) bool {
 	return false
 }
 
-// spread takes an insert's values from such a one on. Each may go to any column, unless NEW's are the last.
+// spread takes an insert's values from such a one on. Each may go to any column, unless the last is NEW, or a variable whose fields are known.
 func (f *flow) spread(w *storing, columns, values []cursor, first int) {
 	if c := values[first]; first == len(values)-1 && c.take("new", ".", "*") {
 		for i := first; i < len(columns); i++ {
@@ -72,6 +72,16 @@ func (f *flow) spread(w *storing, columns, values []cursor, first int) {
 		}
 		if columns == nil {
 			w.newAfter = append(w.newAfter, first)
+		}
+		return
+	}
+	if c := values[first]; first == len(values)-1 && f.rowTypes[wordAt(&c)] != nil && c.next().next().is("*") {
+		for i, field := range f.rowTypes[wordAt(&c)] {
+			name := numbered(first + i + 1)
+			if first+i < len(columns) {
+				name = variableAt(&columns[first+i])
+			}
+			w.inserted[name] = append(w.inserted[name], f.fieldOf(wordAt(&c), field.name))
 		}
 		return
 	}
@@ -107,10 +117,8 @@ func (f *flow) update(c *cursor, w *storing) {
 		for ; !targets.done(); targets.advance() {
 			if name := variableAt(&targets); targets.atName() {
 				w.updated[name] = append(w.updated[name], value)
-				own := spring{aName, name}
-				keeps := value.has(own) && !item.hasAny("case")
-				choosesByOwn := slices.ContainsFunc(value, func(s strand) bool { return s.spring == own && s.through&chooses != 0 })
-				switch counts := keeps && item.has("+") || item.hasAny("+", "-") && !choosesByOwn && isSumWith(item, name, 0); {
+				keeps := value.has(spring{aName, name}) && !item.hasAny("case")
+				switch counts := keeps && item.has("+") || item.hasAny("+", "-") && f.mayCount(w, name, value) && isSumWith(item, name, 0); {
 				case counts && !value.has(spring{kind: theClock}):
 					w.adds = true
 				case !keeps || !item.is("greatest", "least") && !item.has("||"):
@@ -120,6 +128,17 @@ func (f *flow) update(c *cursor, w *storing) {
 		}
 	}
 	w.tested = w.inserted != nil && c.is("where")
+}
+
+// mayCount reports whether a column is known to be a number, and nothing that is stored chooses its value.
+func (f *flow) mayCount(w *storing, name string, value origins) (isNumber bool) {
+	for _, c := range f.columnsOf(w.table) {
+		if slices.ContainsFunc(value, func(s strand) bool { return s.spring == spring{aName, c.name} && s.through&chooses != 0 }) {
+			return false
+		}
+		isNumber = isNumber || c.name == name && slices.Contains(withoutTimes, c.given)
+	}
+	return isNumber
 }
 
 // isSumWith reports whether a value is a stored column's, with or without other terms, whichever arms of CASE are chosen.

@@ -30,7 +30,7 @@ type lateJudge struct {
 }
 
 func newLateJudge(v *Verdict, closed bool) *lateJudge {
-	j := &lateJudge{verdict: v, closed: closed, flow: flow{defined: map[spring]origins{}, named: wordSet{}, called: wordSet{}, into: wordSet{}, unpacked: map[string]origins{}, rounded: wordSet{}, listed: setOf(star), deleted: wordSet{}, own: wordSet{}}}
+	j := &lateJudge{verdict: v, closed: closed, flow: flow{defined: map[spring]origins{}, named: wordSet{}, called: wordSet{}, into: wordSet{}, rowTypes: map[string][]column{}, unpacked: map[string]origins{}, rounded: wordSet{}, listed: setOf(star), deleted: wordSet{}, own: wordSet{}}}
 	for _, o := range v.objects {
 		if len(o.relations) > 0 && !slices.ContainsFunc(j.tables, func(other *object) bool { return slices.Equal(other.relations, o.relations) }) {
 			j.tables = append(j.tables, o)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
 )
 
@@ -11,6 +13,9 @@ import (
 type followed map[strand]bool
 
 var direct = strand{spring: spring{kind: theDefault}, through: ^taint(0)}
+
+// withoutTimes are types that can take no time as it is, nor as a text or in a document.
+var withoutTimes = []uint32{pgtype.BoolOID, pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID, pgtype.Float4OID, pgtype.Float8OID, pgtype.UUIDOID}
 
 // valuesOf returns what the row may insert into a column, before any trigger.
 func (j *lateJudge) valuesOf(r *row, name string) []origins {
@@ -85,7 +90,7 @@ func (j *lateJudge) lands(r *row, name string, values []origins, seen followed) 
 		t |= cut
 	case c.sort == catalog.RoundedTime:
 		t |= trimmed
-	case t&cut == 0 && catalog.Timeless(c.given) && datatypeOf(c.given) != textType: // no time goes there as it is
+	case t&cut == 0 && slices.Contains(withoutTimes, c.given): // no time goes there as it is
 		return 0
 	}
 	return t &^ stored
@@ -95,7 +100,7 @@ func (j *lateJudge) lands(r *row, name string, values []origins, seen followed) 
 func (j *lateJudge) follow(r *row, o origins, through taint, seen followed) (all taint) {
 	for _, s := range o {
 		if s.through&cut != 0 {
-			s.through |= through &^ loosely
+			s.through |= through &^ taken
 		} else {
 			s.through |= through
 		}
@@ -114,7 +119,7 @@ func (j *lateJudge) follow(r *row, o origins, through taint, seen followed) (all
 		case aResult:
 			t = j.follow(r, j.defined[s.spring], s.through, seen)
 		case aField:
-			if s.through&loosely == 0 {
+			if s.through&taken == 0 {
 				t = j.follow(r, j.defined[s.spring], s.through, seen)
 			}
 		case anArgument:
@@ -134,7 +139,7 @@ func (j *lateJudge) follow(r *row, o origins, through taint, seen followed) (all
 		case newID, theDefault:
 		}
 		if all |= t; t&clocked != 0 {
-			all |= s.through &^ loosely
+			all |= s.through &^ taken
 		}
 	}
 	return all
@@ -147,8 +152,8 @@ func (j *lateJudge) followName(r *row, s strand, seen followed) taint {
 		if others = j.followLoose(r, s.through, seen); j.listed[s.name] {
 			others |= j.follow(r, j.aliased, s.through, seen)
 		}
-		if others |= j.follow(r, j.unpacked[s.name], s.through, seen); j.listed[s.name] || j.into[s.name] {
-			others |= j.follow(r, j.rowFields, s.through, seen)
+		if others |= j.follow(r, j.unpacked[s.name], s.through&^taken, seen); j.listed[s.name] && s.name != star {
+			others |= j.follow(r, j.rowFields, s.through&^taken, seen)
 		}
 		if j.returns {
 			others |= j.written(r, s.name, seen)
@@ -177,7 +182,7 @@ func (j *lateJudge) followLoose(r *row, through taint, seen followed) taint {
 		return 0
 	}
 	seen[all] = true
-	return j.follow(r, j.loose, through|loosely, seen)
+	return j.follow(r, j.loose, through&^taken, seen)
 }
 
 func (j *lateJudge) isColumn(name string) bool {

@@ -15,7 +15,7 @@ const (
 	stored          // the old value of a column that the write stamps
 	spanned         // a value that may be a second or more, and is neither of those times
 	backwards       // such a value that is known to be negative
-	loosely         // it is asked about only since it is loose, and has not been cut since
+	taken           // rows whose statement takes their fields by name alone, so that no other name has them
 )
 
 // shift returns on which side of the clock a value lies: -1, 0 or 1.

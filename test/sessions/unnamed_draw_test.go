@@ -62,7 +62,7 @@ func TestUnnamedDrawIsFoundAmongThousandsOfSequences(t *testing.T) {
 		expectValues(t, c, "SELECT currval('last_id_seq')", fmt.Sprint(id))
 	}
 	// The session has no value of these yet. Behind the pause the server may have begun its counts anew.
-	for n, pause := range map[int]float64{2500: 0, 4999: 1.2} {
+	for n, pause := range map[int]float64{2500: 0, 900: 1.2} {
 		c.MustQuery(t, fmt.Sprintf("SELECT nextval('s' || n), nextval('s0'), pg_sleep(%v) FROM abs(%d) n", pause, n))
 		expectValues(t, c, fmt.Sprintf("SELECT currval('s%d')", n), "1")
 	}

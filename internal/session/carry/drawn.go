@@ -89,8 +89,11 @@ func (d *Draws) Narrow(row []string) {
 // SearchSQL is the query for Widen. It lists the sequences whose pages the backend has read, or all unless counted, an expression, is true.
 func SearchSQL(counted string) string {
 	return "SELECT pg_catalog.array_to_string(ARRAY(SELECT seqrelid FROM pg_catalog.pg_sequence WHERE NOT (SELECT " + counted +
-		") OR pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(seqrelid), 0)), ' ')"
+		") OR pg_catalog.int84gt(pg_catalog.pg_stat_get_xact_blocks_fetched(seqrelid), 0) LIMIT " + strconv.Itoa(maxSearched) + "), ' ')"
 }
+
+// maxSearched bounds the tries behind one transaction, each of which costs the server a subtransaction.
+const maxSearched = 16 * fewSequences
 
 // Widen takes that query's row.
 func (d *Draws) Widen(row []string) { d.found = parseOIDs(row[0]) }

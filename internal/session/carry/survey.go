@@ -165,9 +165,10 @@ func (s *Survey) Take(rows [][]string, d Draws, byItself bool) {
 // Site is what is known where a statement's calls will run.
 type Site struct {
 	Survey
-	Reach   *plain.State // of the lease, with the statement
-	Draws   bool         // the statement may draw between two of its calls
-	Lasting bool         // other statements may run between them
+	Reach       *plain.State // of the lease, with the statement
+	Draws       bool         // the statement may draw between two of its calls
+	Lasting     bool         // other statements may run between them
+	DrewEarlier bool         // the backend may have values from earlier transactions that the session lacks
 }
 
 // countSQL returns the count at which the backend had no value of a sequence, given that of the survey.
@@ -183,7 +184,7 @@ func (s *Site) countSQL(oid, surveyed string) string {
 // lacked reports whether the backend is known to have had no currval ahead of the statement.
 func (s *Site) lacked(oid uint32) bool {
 	if s.reads == nil {
-		return !s.Lasting && !s.Reach.Kinds.Has(plain.DrawsAny) && !slices.Contains(s.Reach.Sequences, oid)
+		return !s.Lasting && !s.DrewEarlier && !s.Reach.Kinds.Has(plain.DrawsAny) && !slices.Contains(s.Reach.Sequences, oid)
 	}
 	_, ok := s.reads[oid]
 	return ok
@@ -201,7 +202,7 @@ func (s *Site) stillLacksSQL(oid, surveyed string) string {
 // run the whole test, which is slow, or else looks at the sequences that the text is bound to.
 func (s *Site) lacksLast(call classify.SequenceCall) (test string, ok bool) {
 	if s.reads == nil {
-		return "true", !s.Lasting && !s.Reach.Kinds.Has(plain.Draws)
+		return "true", !s.Lasting && !s.DrewEarlier && !s.Reach.Kinds.Has(plain.Draws)
 	}
 	n, ok := s.reads[0]
 	test = fmt.Sprintf("pg_catalog.int8eq(%s, %s)", s.sumSQL(), s.countSQL("0", strconv.FormatInt(n, 10)))

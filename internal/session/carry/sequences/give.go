@@ -147,7 +147,7 @@ func (c *Carrier) Edit(text Text, e *carry.Edited) Editor {
 	ed := Editor{values: c.Values, edited: e, calls: text.Summary.SequenceCalls}
 	if len(ed.calls) > 0 {
 		draws := reach.KindsOf(text.Verdict).Has(plain.Draws|plain.Writes|plain.RunsCode) || c.Holder.Lease().Holds&carry.Temporary != 0
-		ed.site = carry.Site{Survey: c.Work.survey, Reach: &c.Reach.State, Draws: draws, Lasting: c.lasts(text)}
+		ed.site = carry.Site{Survey: c.Work.survey, Reach: &c.Reach.State, Draws: draws, Lasting: c.lasts(text), DrewEarlier: c.keepsDraws}
 		ed.renewal, ed.renewFrom = c.renewalOf(text)
 		ed.droppedAt = c.droppedAt(text)
 	}

@@ -56,8 +56,9 @@ type Carrier struct {
 	Values *Values
 	Holder carry.Leaseholder
 
-	undrawnAt string // the line of the server's error for lastval before any draw, once that is known
-	locked    bool   // the last probe has met a lock
+	undrawnAt  string // the line of the server's error for lastval before any draw, once that is known
+	keepsDraws bool   // its owner may have drawn, which nobody reads back
+	locked     bool   // the last probe has met a lock
 }
 
 const makesTables = plain.Temporary | plain.Definitions

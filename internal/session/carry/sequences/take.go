@@ -146,7 +146,10 @@ func (c *Carrier) Take(p Probe) error {
 }
 
 // TakeOwned is Take for an owner, whose backend keeps what it has drawn.
-func (c *Carrier) TakeOwned(p Probe) { c.endDroppedDraw(c.whereDrawn(c.Holder.Lease()), p, false) }
+func (c *Carrier) TakeOwned(p Probe) {
+	c.keepsDraws = c.keepsDraws || c.MayDraw()
+	c.endDroppedDraw(c.whereDrawn(c.Holder.Lease()), p, false)
+}
 
 // Locked reports whether Take has met a lock.
 func (c *Carrier) Locked() bool { return c.locked }
