@@ -39,7 +39,7 @@ func (l *Ledger) planScarce(r *Request, caps caps, free bool, now time.Time) mov
 		return move{step: open}
 	case r.Trial() && l.full.refused(r) && !slices.ContainsFunc(l.slots, mayTake):
 		return move{step: refuse, refusal: l.full.refusal}
-	case !l.budget.mayEvict(q.class, waited):
+	case !l.budget.mayEvict(q.class, waited), l.defersToBacklog(r, now):
 		return move{step: stay}
 	case own.coming+own.stuck == 0: // nothing else will serve it
 		return replace(l.cheapest(mayTake))
@@ -52,7 +52,7 @@ func (l *Ledger) planScarce(r *Request, caps caps, free bool, now time.Time) mov
 	spared := func(s *Slot) bool {
 		return !kept && (s.witnesses() || s.group != q.group && s.guards()) && l.fewGuard()
 	}
-	return l.planMove(own, waited, func(s *Slot) bool { return mayTake(s) && !spared(s) }, now)
+	return l.planMove(q, own, waited, func(s *Slot) bool { return mayTake(s) && !spared(s) }, now)
 }
 
 // fewGuard reports whether few idle backends guard or witness. A dispatch plans for a hundred queues, so ask only about one that does.
@@ -61,10 +61,10 @@ func (l *Ledger) fewGuard() bool {
 }
 
 // planMove takes a backend from another use for one that already has some.
-func (l *Ledger) planMove(own supply, waited time.Duration, mayTake func(*Slot) bool, now time.Time) move {
-	// A login's last backend of a kind would only be opened again, at the cost of a warm one.
+func (l *Ledger) planMove(q *queue, own supply, waited time.Duration, mayTake func(*Slot) bool, now time.Time) move {
+	// A login's last backend of a kind would only be opened again, at the cost of a warm one. But a backlog may have its rivals'.
 	victim := l.cheapest(func(s *Slot) bool {
-		return mayTake(s) && s.kind != backend.Own && (now.Sub(s.since) > unusedFor || s.hasTwin())
+		return mayTake(s) && s.kind != backend.Own && (now.Sub(s.since) > unusedFor || s.hasTwin() || waited > passedFor && q.rivals(s.queue))
 	})
 	if victim == nil && own.coming == 0 && waited > stuckAfter { // its own may be in transactions that never end
 		victim = l.cheapest(mayTake)

@@ -81,6 +81,9 @@ func (r *Request) use() use {
 // Trial reports whether r tries a login that a client chose.
 func (r *Request) Trial() bool { return r.Fresh && r.queue.kind != backend.Own }
 
+// passedFor bounds the lead of a login's clients with rare startup parameters. Each set has a queue, which mostly has no lease.
+const passedFor = time.Second
+
 func (r *Request) before(other *Request) bool {
 	switch {
 	case r.Urgent != other.Urgent:
@@ -89,6 +92,8 @@ func (r *Request) before(other *Request) bool {
 		return r.Fresh
 	case r.Urgent && r.queue.isRare() != other.queue.isRare():
 		return other.queue.isRare()
+	case r.queue.rivals(other.queue) && r.arrived.Sub(other.arrived).Abs() > passedFor:
+		return r.arrived.Before(other.arrived)
 	case r.queue.leases != other.queue.leases:
 		return r.queue.leases < other.queue.leases
 	case r.queue.group != other.queue.group && r.queue.unserved() != other.queue.unserved(): // a login gains nothing by many sets of options
@@ -134,6 +139,11 @@ func (g *Group) queue(u use) *queue {
 // after a reload of the server thousands may want one at once.
 func (q *queue) isRare() bool {
 	return q.startup != settings.Startup{} && q.group.clients.With(q.startup) < 2
+}
+
+// rivals reports whether two queues are of one login and class, and have different startup parameters.
+func (q *queue) rivals(other *queue) bool {
+	return q.group == other.group && q.class == other.class && q.startup != other.startup
 }
 
 func (q *queue) head() *Request { return q.requests.first }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
@@ -165,4 +166,30 @@ func TestNodeLacksItsOwnBackendOnlyOnceRefused(t *testing.T) {
 			t.Errorf("before the refusal: %t, after it: %t, with a backend: %t", before, refused, c.LacksOwn())
 		}
 	}
+}
+
+// Hundreds of a login's clients each have startup parameters of their own, and keep asking. Its other clients all ask at once.
+func TestModelManyStartupsStarveNoCrowd(t *testing.T) {
+	eachWorld(t, func(w *world) {
+		key, size := Key{Database: "shop", User: "web"}, 8+w.random.IntN(8)
+		w.step(Resize{Backends: size, Nodes: 1})
+		w.mustServe = true
+		tenants, crowd := make([]*Request, 4*size), make([]*Request, 1000)
+		for round := 0; round <= 20 || slices.ContainsFunc(crowd, func(r *Request) bool { return !r.Answered() }); round++ {
+			for i, r := range tenants {
+				if r == nil || r.Answered() {
+					tenants[i] = w.statement(key, 1)
+					tenants[i].Startup, _ = settings.ReadStartup(map[string]string{"search_path": fmt.Sprint("t", i)})
+					w.send(tenants[i])
+				}
+			}
+			for i := range len(crowd) * one(round == 20) {
+				crowd[i] = w.send(w.statement(key, 1))
+			}
+			w.hold()
+			for _, s := range slices.Clone(w.leases) {
+				w.giveBack(s)
+			}
+		}
+	})
 }

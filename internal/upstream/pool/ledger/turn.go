@@ -52,6 +52,15 @@ func (l *Ledger) makesDo(q *queue, now time.Time) bool {
 	})
 }
 
+// defersToBacklog reports whether r's turn should wait while a rival queue serves far older requests. The logins of
+// hundreds of turns would take the server's time from those. One whose leases last is no reason to wait.
+func (l *Ledger) defersToBacklog(r *Request, now time.Time) bool {
+	return !r.Fresh && r.Class == Session && now.Sub(r.arrived) < l.config.Wait/3 && r.queue.group.Has(func(s *Slot) bool {
+		oldest := s.queue.head()
+		return oldest != nil && s.queue.rivals(r.queue) && r.arrived.Sub(oldest.arrived) > passedFor && s.Returns() && now.Sub(s.since) < stuckAfter
+	})
+}
+
 // backlogTurn is long enough to repay a login, so that slow statements do not keep the others waiting.
 const backlogTurn = 250 * time.Millisecond
 
