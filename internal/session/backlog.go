@@ -17,7 +17,7 @@ const (
 
 // send returns once p has been written, or is in the backlog.
 func (s *session) send(p []byte) error {
-	appends := func() bool { return s.link != nil && s.backlog.Append(p) }
+	appends := func() bool { return s.maySpill() && s.backlog.Append(p) }
 	if s.backlog != nil && appends() {
 		return nil
 	} else if err := s.awaitBacklog(appends); err != nil || s.backlog != nil {
@@ -31,10 +31,16 @@ func (s *session) send(p []byte) error {
 	return err
 }
 
+// maySpill reports whether there is a backend that the end of the request frees. Any other would then take a client that is
+// still reading for idle.
+func (s *session) maySpill() bool {
+	return s.link != nil && s.holds == 0 && !s.lease.Counted() && !s.link.InBlock()
+}
+
 // mayBlockBackend counts the bytes of a write, and reports whether that may block while a backend could come free.
 func (s *session) mayBlockBackend(n int) bool {
 	const keepsUp = output.Chunk / 4
-	if s.unread += n; s.link == nil || s.holds != 0 || s.unread <= keepsUp {
+	if s.unread += n; s.unread <= keepsUp || !s.maySpill() {
 		return false
 	}
 	before := s.socket.Queued()

@@ -5,7 +5,6 @@ import (
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
-	"github.com/pgcarpool/pgcarpool/internal/plain"
 	"github.com/pgcarpool/pgcarpool/internal/session/classify"
 	"github.com/pgcarpool/pgcarpool/internal/session/prepared"
 	"github.com/pgcarpool/pgcarpool/internal/session/sqlerr"
@@ -13,8 +12,8 @@ import (
 )
 
 // A thread that waits in PQprepare may also drive the transactions that hold all backends. So a Parse with only a Sync behind it
-// may have a place that is kept for other logins, if it will soon give that back. So may a statement that is unlike the crowd
-// which has all the rest.
+// may have a place that is kept for other logins, if it will soon give that back. A statement that is unlike the crowd
+// which has all the rest may have one of the commits' places.
 
 // queueOfParse returns the queue for such a Parse. A literal may run a domain's check, or pin the backend by its time.
 func (s *session) queueOfParse(st *prepared.Statement) pool.Purpose {
@@ -32,18 +31,10 @@ func (n *need) shape() pool.Shape {
 	return pool.Shape(sqltext.Sketch(n.first.SQL))
 }
 
-// onlyReads reports whether a request is a whole transaction that is not seen to need any lock but its tables'.
-func (s *session) onlyReads(n need, v *plain.Verdict) bool {
-	if !n.lone || !n.runs {
-		return false
-	}
-	text := s.summaryOf(n.first)
-	return text.Count == 1 && text.Plannable && text.Reads && !text.Writes && !text.HasFor && !v.Kinds.Has(plain.Writes|plain.RunsCode|plain.Locks)
-}
-
 // forfeitsPlace reports whether a request must give a kept place back. It then asks for an ordinary one, and keeps its turn.
+// A text that cannot be tried keeps the place.
 func (s *session) forfeitsPlace(held *pool.Lease, n *need, began time.Time) bool {
-	if !held.OnSufferance() || s.summaryOf(n.first).Count > 1 || s.queueOfParse(n.first) == pool.PrepareAtOnce && !s.parseMayWait(n.first) {
+	if !held.OnSufferance() || s.summaryOf(n.first).Count > 1 || s.queueOfParse(n.first) != pool.PrepareAtOnce || !s.parseMayWait(n.first) {
 		return false
 	}
 	if n.since = began; n.purpose == pool.PrepareAtOnce {

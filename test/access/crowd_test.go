@@ -35,7 +35,7 @@ func TestReadersOfLockedTablesLeaveOtherTablesAndRolesAPlace(t *testing.T) {
 		for _, sql := range []string{"BEGIN", insert, "COMMIT"} {
 			bystander.MustQuery(t, sql)
 		}
-		expect(t, "a read of another table", value(bystander, "SELECT count(*) FROM t"), fmt.Sprint(i+1))
+		expect(t, "a read of another table", value(bystander, "SELECT count(*) FROM t WHERE author <> '(none)'"), fmt.Sprint(i+1))
 	}
 	s.admin.Via(proxy.Addr).Dial(t).MustQuery(t, "BEGIN; LOCK t; COMMIT")
 	migration.MustQuery(t, "COMMIT")
@@ -65,6 +65,19 @@ func TestClientsThatStopReadingGiveTheirBackendsUpAndLoseNothing(t *testing.T) {
 		expect(t, "a late reader has all its replies", c.Receive().String() == direct.Receive().String(), true)
 		expect(t, "its next", value(c, "SELECT count(*) FROM t"), "0")
 	}
+}
+
+// The server's idle_in_transaction_session_timeout would count from the statement's end.
+func TestSlowReaderInABlockIsNotMadeIdle(t *testing.T) {
+	s := oneSite(t, wide)
+	proxied := s.admin.Via(harness.StartProxy(t, s.URL, "--max-backends", "4").Addr)
+	reader, holder, waiter := proxied.Dial(t), proxied.Dial(t), proxied.With("statement_timeout", "2s").Dial(t)
+	reader.MustQuery(t, "BEGIN")
+	harness.Must(t, reader.Send(harness.Query("TABLE wide")))
+	harness.Eventually(t, "the server to be held back", func() bool { return heldBack(t, s) })
+	holder.MustQuery(t, "BEGIN; TABLE t")
+	expect(t, "a client that waits for a backend", waiter.Query("TABLE t").Code(), "57014")
+	expect(t, "statements under way", s.admin.Value(t, "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = 'TABLE wide'"), "1")
 }
 
 func TestFullServerCostsANodeNoBackendForATemporarySchema(t *testing.T) {

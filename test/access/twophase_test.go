@@ -40,7 +40,7 @@ func TestPreparedTransactionEndsWhoeverWaitsForIt(t *testing.T) {
 				for _, client := range clients {
 					harness.Must(t, client.Send(harness.Query(sql)))
 				}
-				timesOut := func() bool { return probes[role].Query("SELECT FROM t FOR UPDATE").Code() == "57014" } // a plain read would get past them
+				timesOut := func() bool { return probes[role].Query("SELECT count(*) FROM t").Code() == "57014" }
 				harness.Eventually(t, "no backend to be left for "+role, func() bool {
 					first := timesOut() // perhaps by a stall
 					return first && timesOut()

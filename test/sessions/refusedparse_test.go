@@ -49,8 +49,7 @@ func TestRefusalIsJudgedByTheStatementsThatWouldHaveRun(t *testing.T) {
 				t.Fatalf("%s:\n%v", c.before, replies)
 			}
 		}
-		holders := append(fillPreparedPool(t, s), s.proxied.As("postgres", "").Dial(t))
-		holders[len(holders)-1].MustQuery(t, "BEGIN; SELECT count(*) FROM private") // in the kept place, which a lone read could have
+		holders := fillPreparedPool(t, s)
 		for i, c := range cases {
 			harness.Must(t, clients[i].Send(parseMessages(t, c.refused)))
 		}

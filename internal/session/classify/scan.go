@@ -252,8 +252,6 @@ func (sc *scanner) keyword(word []byte) (opensBlock bool) {
 		}
 	case "update", "delete":
 		sc.out.Writes = sc.out.Writes || sc.atIdent()
-	case "for":
-		sc.out.HasFor = true
 	case "default":
 		sc.out.Fills = sc.out.Fills || sc.out.Writes && sc.form != definition
 	case "distinct":

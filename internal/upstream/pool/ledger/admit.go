@@ -72,7 +72,7 @@ func (l *Ledger) needOf(q *queue) need {
 		return another
 	case q.finishesPrepared():
 		return rescue
-	case q.group.served && (q.purpose == PrepareAtOnce || q.purpose == readApart):
+	case q.prepares() && q.group.served && q.purpose == PrepareAtOnce:
 		return firstOfLogin
 	case q.prepares() && q.group.served:
 		return firstParse

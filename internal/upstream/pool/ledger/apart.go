@@ -7,7 +7,8 @@ import (
 )
 
 // Statements that wait for a lock, or for their clients, can fill all places of the clients' before anybody knows that they will.
-// Then requests of another sort than those are set apart, in queues that may have some of the kept places.
+// Then requests of another sort than those are set apart, in queues that may have some of the places that are kept for commits.
+// Nothing shows that they will give those back, so they get none that is kept for another login.
 // See journal/set-apart.md.
 
 // Shape identifies a statement but for its values. Zero is one that is not known.
@@ -26,7 +27,7 @@ func (r *Request) sort() sort { return sort{r.Group, r.Startup, r.Want, r.Shape}
 // blocked reports whether r is known to need a table that is locked.
 func (r *Request) blocked() bool { return !r.Since.IsZero() }
 
-func (u use) isApart() bool { return u.purpose == apart || u.purpose == readApart }
+func (u use) isApart() bool { return u.purpose == apart }
 
 // maySetApart reports whether a use's requests are moved between queues.
 func (u use) maySetApart() bool {
@@ -63,9 +64,7 @@ func (l *Ledger) queueFor(r *Request) *queue {
 	if l.jam == nil || !u.maySetApart() || r.Shape == 0 || r.blocked() || l.jam[r.sort()] || l.budgetAdmits(home) {
 		return home
 	}
-	if u.purpose = apart; r.OnlyReads {
-		u.purpose = readApart
-	}
+	u.purpose = apart
 	return r.Group.queue(u)
 }
 

@@ -51,8 +51,12 @@ func one(condition bool) int {
 }
 
 func (b *budget) forLookups() int { return one(b.size >= 2) }
-func (b *budget) forBarrier() int { return one(b.size >= sizeForBarrier) }
 func (b *budget) forRescue() int  { return one(b.rescues && b.size >= sizeForSpare) }
+
+// forBarrier returns whether that has a place of its own. It shares the flushes' only one while a statement that is set apart has it.
+func (b *budget) forBarrier() int {
+	return one(b.size >= sizeForBarrier && (b.apart == 0 || b.forFlushes() > 1))
+}
 
 func (b *budget) forFlushes() int {
 	if b.size < 3 || b.size < sizeForSpare && b.size-b.held() < 3 { // the one open place serves all in turn
@@ -67,8 +71,11 @@ func (b *budget) ofFlushes() int { return min(b.apart, max(0, b.forFlushes()-1))
 // flushes returns how many leases count against the places that are kept for those.
 func (b *budget) flushes() int { return b.leased[Flush] + b.ofFlushes() }
 
-// lendsFlushPlace reports whether a statement that is set apart may have one.
+// lendsFlushPlace reports whether a statement that is set apart may have one, or the barrier's if there is only one.
 func (b *budget) lendsFlushPlace() bool {
+	if b.forFlushes() <= 1 {
+		return b.forBarrier() > 0 && b.leased[Barrier] == 0 && b.free() >= 0
+	}
 	return b.apart+max(1, b.leased[Flush]) < b.forFlushes() && b.free() >= 0
 }
 

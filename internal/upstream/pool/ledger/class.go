@@ -51,9 +51,8 @@ const (
 	// KeepSnapshot is a look-up that lasts as long as other backends' logins do.
 	KeepSnapshot
 
-	// The ledger gives these to Ordinary statements that are unlike all which fill the budget; see apart.go.
+	// apart is the ledger's, for Ordinary statements that are unlike all which fill the budget; see apart.go.
 	apart
-	readApart // it OnlyReads
 )
 
 // waits reports whether the use's leases wait for something that the login's other writes do not need.

@@ -106,8 +106,8 @@ func (l *Ledger) capsOf(g *Group, kind backend.Kind) caps {
 	server := g.serverLimits()
 	return caps{
 		of:       g.key,
-		database: left(l.ceding(l.limits.OfDatabase(g.key.Database), server[1]), func(k Key) bool { return k.Database == g.key.Database }),
-		role:     left(l.ceding(l.limits.OfRole(g.key.User), server[0]), func(k Key) bool { return k.User == g.key.User }),
+		database: left(l.ceding(g, l.limits.OfDatabase(g.key.Database), server[1]), func(k Key) bool { return k.Database == g.key.Database }),
+		role:     left(l.ceding(g, l.limits.OfRole(g.key.User), server[0]), func(k Key) bool { return k.User == g.key.User }),
 	}
 }
 

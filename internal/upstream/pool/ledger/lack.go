@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"hash/crc32"
 	"time"
 )
@@ -55,10 +56,19 @@ func (l *Ledger) Lacks(now time.Time) Marks {
 
 func (l *Ledger) part(limit serverLimit) int { return max(1, limit.most/l.limits.Nodes) }
 
-// ceding returns the node's own limit on a scope, or its part of the server's if that is less and another node lacks its own.
-func (l *Ledger) ceding(own int, limit serverLimit) int {
-	if l.limits.Lacked == 0 || limit.most <= 0 || l.limits.Lacked&limit.of.mark() == 0 || own > 0 && own < l.part(limit) {
+// cedesFor is how long a refusal shows that a limit is full. A node that keeps to its part gets no further one.
+const cedesFor = 10 * time.Second
+
+// ceding returns the node's own limit on a scope of g's. While another node lacks its part of the server's, that is at most this
+// node's, or what its pins need and room beside them. A letter may stand for another scope, so this node must have found the limit full too.
+func (l *Ledger) ceding(g *Group, own int, limit serverLimit) int {
+	if l.limits.Lacked == 0 || limit.most <= 0 || l.limits.Lacked&limit.of.mark() == 0 {
 		return own
 	}
-	return l.part(limit)
+	if refused := g.Limited() && l.now.Sub(g.retry) < cedesFor; !refused && l.count(limit.of.Has) < limit.most {
+		return own
+	}
+	part := l.part(limit)
+	part = max(part, l.pins(limit.of)+min(part, 2))
+	return min(cmp.Or(own, part), part)
 }

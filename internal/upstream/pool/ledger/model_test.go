@@ -208,7 +208,7 @@ func (w *world) ask() {
 		r.Purpose = pick(w, []Purpose{Ordinary, Ordinary, Ordinary, Prepare, PrepareAtOnce, FinishPrepared})
 		r.Startup, _ = settings.ReadStartup(pick(w, []map[string]string{nil, nil, {"TimeZone": "UTC"}}))
 		r.Prefer = w.random.Uint32N(w.pids + 1)
-		r.Shape, r.OnlyReads = Shape(r.Prefer%4), r.Prefer%3 == 0
+		r.Shape = Shape(r.Prefer % 4)
 	case Replay, Waiter:
 		r.Table = Table(w.random.IntN(3))
 	case Lookup:

@@ -45,9 +45,8 @@ type Request struct {
 	Gentle   bool   // under a connection limit, that takes the place of no client's last backend
 
 	// See apart.go.
-	Shape     Shape     // of its first statement
-	OnlyReads bool      // that is its whole transaction, and can wait for no lock but a table's
-	Since     time.Time // when it first asked, if it has given a kept place back
+	Shape Shape     // of its first statement
+	Since time.Time // when it first asked, if it has given a kept place back
 
 	// The ledger only carries these too.
 	Secret   backend.Secret // of a Fresh one

@@ -60,9 +60,7 @@ func TestModelCrowdShutsOutNoOtherWork(t *testing.T) {
 		w.step(Resize{Backends: size, Automatic: w.chance(2), Rescues: w.chance(3), Nodes: 1})
 		var crowd []*Request
 		for range 2 * size {
-			r := w.statement(web, Shape(1+w.random.IntN(4)))
-			r.OnlyReads = w.chance(2)
-			crowd = append(crowd, w.send(r))
+			crowd = append(crowd, w.send(w.statement(web, Shape(1+w.random.IntN(4)))))
 		}
 		for range 10 * time.Second / TickInterval {
 			w.hold()
@@ -73,13 +71,16 @@ func TestModelCrowdShutsOutNoOtherWork(t *testing.T) {
 				}
 			}
 		}
-		read := w.statement(web, 5)
-		read.OnlyReads = true
-		w.giveBack(w.await(w.send(read), "a read of another table"))
-		if l.budget.forFlushes() > 1 { // and this one never ends
-			w.await(w.send(w.statement(web, 6)), "a transaction")
+		if size >= sizeForBarrier {
+			w.giveBack(w.await(w.send(w.statement(web, 5)), "a read of another table"))
+			w.await(w.send(w.statement(web, 6)), "a transaction") // which never ends
 		}
-		w.await(w.send(&Request{Group: read.Group, Class: Flush, Kind: backend.Flushing}), "a flush")
+		for shape := range Shape(10) { // nor do these, if they get a backend
+			w.send(w.statement(web, 7+shape))
+			w.hold()
+		}
+		w.giveBack(w.await(w.send(&Request{Group: w.group(Key{Own: true}), Class: Barrier, Kind: backend.Own, Urgent: true}), "the barrier"))
+		w.await(w.send(&Request{Group: w.group(web), Class: Flush, Kind: backend.Flushing}), "a flush")
 		w.await(w.send(w.statement(Key{Database: "shop", User: "jobs"}, 1)), "another role")
 		if l.budget.spare() > 1 {
 			w.await(w.send(w.statement(Key{Database: "blog", User: "web"}, 1)), "another database")
@@ -133,8 +134,10 @@ func TestModelBusyNodeLeavesAnotherItsPartOfALimit(t *testing.T) {
 		for range limit {
 			w.await(w.send(w.statement(key, 1)), "a statement")
 		}
+		busy := w.group(key)
+		busy.refusal, busy.retry = roleLimited(), w.now
 		w.step(Resize{Backends: 40, Nodes: nodes, Lacked: refused.Lacks(start)})
-		for range 200 {
+		for range cedesFor / TickInterval / 2 {
 			w.send(w.statement(key, 1))
 			if w.hold(); len(w.leases) > 0 {
 				w.endLease()
@@ -192,4 +195,25 @@ func TestModelManyStartupsStarveNoCrowd(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNodeCedesOnlyAFullLimitAndKeepsRoomBesideItsPins(t *testing.T) {
+	c := newScene(60)
+	q := c.queue("shop", "web", Session)
+	g := q.group
+	clientsOf(g).roleLimit, c.limits.Nodes, c.limits.Lacked = 20, 2, Scope{Role: "web"}.mark()
+	c.leases(q, 12)
+	expect := func(when string, reached bool) {
+		t.Helper()
+		if c.capsOf(g, q.kind).reached() != reached {
+			t.Errorf("%s: %+v", when, c.capsOf(g, q.kind))
+		}
+	}
+	expect("the letter may be another role's", false)
+	g.refusal, g.retry = roleLimited(), c.now
+	expect("the limit is full", true)
+	for _, s := range c.slots {
+		c.setPinned(s, true)
+	}
+	expect("all are pinned", false)
 }
