@@ -34,7 +34,9 @@ def play(server, endpoint):
 
 def case(site):
     server = site.postgres(max_connections=100)
-    server.sql("CREATE ROLE app LOGIN", "ALTER ROLE app SET idle_in_transaction_session_timeout = '4s'", "CREATE TABLE exports (n int)", "GRANT ALL ON exports TO app")
+    server.sql(
+        "CREATE ROLE app LOGIN", "ALTER ROLE app SET idle_in_transaction_session_timeout = '4s'", "CREATE TABLE exports (n int)", "GRANT ALL ON exports TO app"
+    )
     same(play(server, server), play(server, site.proxy(server)), "COMMIT, and rows stored")
 
 

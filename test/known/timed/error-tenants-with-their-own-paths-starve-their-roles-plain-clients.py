@@ -37,7 +37,9 @@ def case(site):
     failed = [reply.code for client in crowd if not (reply := client.read()).ok]
     took, served = time.monotonic() - began, sorted(waits) or [0]
     over.set()
-    note = f"the crowd took {took:.1f} s, and {len(failed)} got {set(failed) or 'errors'}. Meanwhile tenants ran {len(served)}, the slowest in {served[-1]:.1f} s"
+    note = (
+        f"the crowd took {took:.1f} s, and {len(failed)} got {set(failed) or 'errors'}. Meanwhile tenants ran {len(served)}, the slowest in {served[-1]:.1f} s"
+    )
     expect(not failed, note)
     return note
 

@@ -37,7 +37,15 @@ def case(site):
     assert until(lambda: blocked() >= 3, 30)
     time.sleep(3)  # the pool is jammed after a second
     before = blocked()
-    late.send(Query(usual if CONTROL else "SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b" if HOW == "slow" else "SELECT count(*) FROM orders"))
+    late.send(
+        Query(
+            usual
+            if CONTROL
+            else "SELECT count(*) FROM generate_series(1, 100000) a, generate_series(1, 100000) b"
+            if HOW == "slow"
+            else "SELECT count(*) FROM orders"
+        )
+    )
     until(lambda: blocked() > before, 2)
     sent = time.monotonic()
     reply = node.wire(user="billing", database="billing").query("SELECT id FROM invoices", timeout=40)
