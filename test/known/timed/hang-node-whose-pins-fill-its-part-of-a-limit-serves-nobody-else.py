@@ -5,13 +5,12 @@ Control: the workers hold no locks.
 Found by a model testing new fixes of the pool.
 """
 
-import os
 import threading
 import time
 
 from rig import CONTROL, expect, main, until
 
-LIMIT, PINS, NODES = int(os.environ.get("LIMIT", 20)), int(os.environ.get("PINS", 11)), int(os.environ.get("NODES", 2))
+LIMIT, PINS, NODES = 20, 11, 2
 
 
 def case(site):

@@ -21,8 +21,8 @@ def case(site):
         server.sql("CREATE TABLE orders (id int PRIMARY KEY, note text)")
     server.sql("GRANT SELECT ON orders TO shop")
     server.sql("CREATE TABLE invoices AS SELECT 1 AS id", user="billing", database="billing")
-    node = site.proxy(server, f"--max-backends={os.environ.get('BUDGET', 20)}", "--backend-wait=12s")
-    crowd, late = [node.wire(user="shop") for _ in range(int(os.environ.get("CROWD", 40)))], node.wire(user="shop")
+    node = site.proxy(server, "--max-backends=20", "--backend-wait=12s")
+    crowd, late = [node.wire(user="shop") for _ in range(40)], node.wire(user="shop")
     usual = "SELECT note FROM orders WHERE id = 1"
     for client in crowd:
         client.must(usual)
