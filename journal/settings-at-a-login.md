@@ -105,7 +105,7 @@ and a backend of the node's own is idle in a transaction while others log in. Wh
 A backend that has had a custom setting reads its name as `''` for good. While the server refused the role's old password, a client that lacked the name got such a backend, and read `''` for NULL.
 We had listed that as cosmetic. It is a silent wrong answer: a column's default of `current_setting('app.tenant', true)` stores it.
 
-To give such a client no backend was [tried and undone](what-the-server-does-not-show.md), since it stops a role's workers. Now it gets the backend, and only a statement or flush that may read a custom setting gets 28000, before it runs.
+To give such a client no backend was [tried and undone](what-the-server-does-not-show.md), since it stops a role's workers. Now it gets the backend, and only a flush that may read a custom setting, or a statement that [may read that one](bugs/error-old-password-gets-28000-for-a-setting-of-its-own.md), gets 28000, before it runs.
 The proof knows that from `SHOW`, from `current_setting` of a name that may have a dot, and from all code that it cannot read.
 
 ## A burst on a new channel

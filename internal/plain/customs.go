@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/pgcarpool/pgcarpool/internal/catalog"
+	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 )
 
@@ -47,7 +48,7 @@ func customName(name string) []string {
 	case hasHole(name):
 		return []string{Unknown}
 	case strings.Contains(name, "."):
-		return []string{strings.ToLower(name)}
+		return []string{settings.FoldName(name)}
 	}
 	return nil
 }

@@ -45,8 +45,8 @@ func (s *session) mayLendNames() bool {
 // noteLentNames follows, once the request has its backend.
 func (s *session) noteLentNames(n need) {
 	if s.hasBegun = s.hasBegun || !s.txn.Between(); n.adapts {
-		s.link.ForeignNames = false
-		s.link.Work.LentNames = slices.Collect(s.link.Conn.Fitting(s.env.Settings).Outside(s.env.Settings))
+		s.link.ForeignNames = nil
+		s.link.Work.LentNames = s.link.Conn.Foreign(s.env.Settings)
 	}
 }
 

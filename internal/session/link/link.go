@@ -52,8 +52,8 @@ type Link struct {
 	Leftovers []lease.Statement // what must run ahead of the next lease. By itself it would cost a round trip
 	Witnessed []string          // what lease.Witness has returned
 
-	Precious     bool // no backend could take its place
-	ForeignNames bool // it has had a custom setting that its client lacks, since the login can open no other
+	Precious     bool     // no backend could take its place
+	ForeignNames []string // the custom settings that it has had and its client lacks, since the login can open no other
 
 	StandIn bool   // see the session's gate.go
 	Heard   []byte // notifications that wait for the end of its client's block

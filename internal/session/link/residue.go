@@ -96,6 +96,11 @@ func (l *Link) Objection(text *classify.Summary, v *plain.Verdict) *wire.Error {
 	return why.Refusal()
 }
 
+// ShowsForeignName reports whether a statement may tell that the backend has had one of those.
+func (l *Link) ShowsForeignName(v *plain.Verdict) bool {
+	return slices.ContainsFunc(l.ForeignNames, func(name string) bool { return v.Level == plain.Owner || v.MayTell(name) })
+}
+
 // NoteCompiled takes the verdict on a statement that is about to run, or has.
 func (l *Link) NoteCompiled(v *plain.Verdict) {
 	u := l.UseOf(v)

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"slices"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/settings"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
@@ -57,6 +58,14 @@ func (c *Conn) Suits(want settings.Set) bool {
 		return false
 	}
 	return true
+}
+
+// Foreign returns the custom settings for which c does not suit want.
+func (c *Conn) Foreign(want settings.Set) []string {
+	if c.Suits(want) { // which allocates nothing
+		return nil
+	}
+	return slices.Collect(c.custom.Outside(want))
 }
 
 // HasJust reports whether c Suits want, and would learn no new name by it.
