@@ -13,6 +13,7 @@ import (
 type Code struct {
 	any       bool
 	settings  [2]string // of PL/pgSQL, when it compiled the first
+	users     users     // for whom
 	unsettled bool      // its client has changed those since
 	functions map[plain.FunctionName]bool
 	flushed   bool // so it may have compiled any other too
@@ -139,7 +140,7 @@ func (b *Backend) NoteMade(names []string) {
 }
 
 // NoteFlushedCode says that flushes have run functions. They make no setting of PL/pgSQL, and run nothing else that a backend keeps.
-func (b *Backend) NoteFlushedCode() { b.code.any, b.code.flushed = true, true }
+func (b *Backend) NoteFlushedCode() { b.code.any, b.code.flushed, b.code.users = true, true, several }
 
 // HasCode reports whether the backend may have compiled any. If not, no statement meets an Objection.
 func (b *Backend) HasCode() bool { return b.code.any }
@@ -189,6 +190,7 @@ func (c *Code) note(u *Use) {
 	if !c.any {
 		c.any, c.settings = true, compileSettings(u.Settings)
 	}
+	c.users = c.users.with(u.Client)
 	if c.unsettled = c.unsettled || v.Kinds.Has(plain.Compiles); !c.unsettled {
 		for name := range v.Functions() {
 			put(&c.functions, name, true)

@@ -35,6 +35,8 @@ type Client struct {
 	Discarded plain.Moment // its last DISCARD of plans
 	Unguarded plain.Moment // until then no look could confirm a plan for it
 
+	Refused bool // a statement of its has met an Objection
+
 	functions map[plain.FunctionName]bool // that it may have run since
 	latestNew plain.Moment                // when it first ran the last of those
 	libraries libraries                   // that its statements may have loaded
@@ -97,6 +99,7 @@ const (
 	Right           Reason = "right"            // it has tested, for another role, a right that this one lacks
 	UnknownRight    Reason = "unknown_right"    // the same, for a role of which that is not known
 	OldProjection   Reason = "old_projection"   // it may have read other rows of spatial_ref_sys than the client would
+	OthersCode      Reason = "others_code"      // it has compiled some for others, and the client has once been refused for that
 	Full            Reason = "full"             // it keeps more than can be followed
 )
 
@@ -133,6 +136,8 @@ func (b *Backend) Fit(r *Request) (Fit, Reason) {
 		return Close, TemporarySchema
 	case b.HadTemporary && !r.HadTemporary: // a client's first temporary object makes the server plan anew only if that needs a schema
 		return Borrow, TemporarySchema
+	case r.Client.Refused && (r.Begun || r.Opens) && b.code.users.others(r.Client): // or its next try would fare no better
+		return Borrow, OthersCode
 	}
 	return Serve, None
 }
