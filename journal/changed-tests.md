@@ -618,13 +618,13 @@ A model that wrote none of them read what had been changed or removed in the tes
 
 ## Cases that a refusal satisfied
 
-We searched the fixed cases for 40001, 0A000, 28000, 55000 and 57P01, and for a reply that may fail. Those that lacked a demand were run on 15 and 18, to see what the node answers today.
+We searched the fixed cases for 40001, 0A000, 28000, 55000 and 57P01, and for a reply that may fail. Those that might get 0A000 or a failed `PAUSE` were run on 15 and 18, to see what the node answers today.
 
 | Cases | They now also demand |
 |---|---|
-| 11 of late writes, which may get 40001 | The same write, when nothing holds it, succeeds and is stored. `Wire.insist` repeats it for up to 60 s, since a busy machine may hold it. Three more had that, and their loops had no end |
+| 11 of late writes, which may get 40001 | The same write, when nothing holds it, succeeds and is stored. `Wire.insist` repeats it for up to 60 s, since a busy machine may hold it. It replaces five loops that had no end |
 | 4 of migrations under an insert, and the read that meets a new policy | The next try succeeds. Two now count their rows, and one had ignored its replies |
-| 6 of prepared statements and temporary types, which may get 0A000 | It works once it is prepared again, once its table is back, or without the trigger |
+| 5 of prepared statements and temporary types, which may get 0A000 | It works once it is prepared again, once its table is back, or without the trigger |
 | Two of casts on lent backends, and `'n\ow'` | The direct answer, which the node gives today |
 | The client that a reload ends | A new one stores the right time |
 | 4 in which `PAUSE` may fail | Only with 55000, and it succeeds once the fault has ended |

@@ -97,9 +97,13 @@ func TestBudgetShrinksWhileTheServerIsFull(t *testing.T) {
 	working := startCrowd(t, clients, work(t, asApp))
 	working.advance(t, 20)
 	harness.Eventually(t, "the server to be full", func() bool { return dials(t, proxy, "full") > before })
-	if got := try(s.admin.Via(proxy.Addr).With("work_mem", "5MB")); got != "ok" && !strings.HasPrefix(got, "53300") {
-		t.Errorf("a new login meanwhile: got %s", got)
-	}
+	harness.Eventually(t, "a new login meanwhile", func() bool {
+		got := try(s.admin.Via(proxy.Addr).With("work_mem", "5MB"))
+		if got != "ok" && !strings.HasPrefix(got, "53300") { // another dial may take the place that was freed for it
+			t.Fatalf("a new login meanwhile: got %s", got)
+		}
+		return got == "ok"
+	})
 	expect(t, "ready", proxy.Ready(), true)
 
 	for _, c := range others {
