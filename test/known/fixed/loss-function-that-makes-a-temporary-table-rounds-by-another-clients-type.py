@@ -24,7 +24,10 @@ def stored(server, endpoint):
             assert (reply := client.query(step)).code in (None, "0A000", "40001"), reply
         client.close()
     endpoint.sql("SELECT pass(1)", "SELECT pass(1)", ";")
-    endpoint.sql(f"SELECT job('work', {NUMBER})")  # at the start of a transaction it may not be refused
+    client, job = endpoint.wire(), f"SELECT job('work', {NUMBER})"
+    if (reply := client.query(job)).code == "0A000":  # once, since the node then gives it another backend
+        reply = client.query(job)
+    expect(reply.ok, f"the call by itself gets {reply}")
     return {value for (value,) in server.sql("TABLE ledger")}
 
 
