@@ -18,6 +18,8 @@ import (
 type server interface {
 	// lease waits for a flush backend until ctx ends.
 	lease(ctx context.Context, s scope) (lease, error)
+	// leaseToWait is lease from the share of the rows that wait for locks.
+	leaseToWait(ctx context.Context, s scope, lane pool.Table) (lease, error)
 	// limit returns how many of those the node can have at once.
 	limit() int
 	// nodes returns how many use the database, with this one.
@@ -61,6 +63,10 @@ func (p pooled) lease(ctx context.Context, s scope) (lease, error) {
 	return p.acquire(ctx, s)
 }
 
+func (p pooled) leaseToWait(ctx context.Context, s scope, lane pool.Table) (lease, error) {
+	return p.acquireToWait(ctx, s, lane)
+}
+
 func (p pooled) limit() int  { return p.pool.Limit(pool.Flush) }
 func (p pooled) nodes() int  { return p.pool.Node().Nodes() }
 func (p pooled) noteStrain() { p.pool.NoteStrain() }
@@ -87,6 +93,10 @@ func (e *Engine) acquireFor(ctx context.Context, s scope, pid uint32) (pooledLea
 		r.Purpose = pool.OtherLevel
 	}
 	return e.leaseFor(ctx, s, r)
+}
+
+func (e *Engine) acquireToWait(ctx context.Context, s scope, lane pool.Table) (pooledLease, error) {
+	return e.leaseFor(ctx, s, pool.Request{Class: pool.Waiter, Flushes: true, Table: lane})
 }
 
 // leaseFor completes a request, and gives its backend the scope's settings.

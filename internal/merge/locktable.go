@@ -14,7 +14,7 @@ import (
 const (
 	// manyLocks is the most that a table's partitions and their indexes may take without being counted.
 	manyLocks = 512
-	// leastRoom is half of a default server's lock table. A node may count on that whatever its share, unless the server's is smaller.
+	// leastRoom is half of a default server's lock table. A node may count on that whatever its share of the rows, unless an even share of half the server's is less.
 	leastRoom = 50 * usualLocks
 )
 

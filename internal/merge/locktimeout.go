@@ -47,7 +47,7 @@ func (c *Client) lockPatience(patience, now time.Duration) time.Duration {
 
 // noteHolder takes what a try between two times has waited for.
 func (r *row) noteHolder(holder flush.Holder, began, ended time.Duration) {
-	if holder == 0 || holder != r.holder {
+	if holder == (flush.Holder{}) || holder != r.holder {
 		r.holder, r.heldSince = holder, ended
 	}
 	r.heldAtLeast = began - r.heldSince

@@ -55,6 +55,7 @@ type database struct {
 	// bad says whether a row fails, and lockedTill until when it must wait.
 	bad         func(row int) bool
 	lockedTill  func(row int) time.Time
+	queue       time.Duration      // if it is not zero, whoever waits for so long gets past a row's lock
 	panicsAhead bool               // each flush does, before it has sent a row
 	tableLocked func(row int) bool // may be nil
 	slow        int                // a row that outlasts any statement
@@ -163,6 +164,15 @@ func (m *model) lease(ctx context.Context, _ scope) (lease, error) {
 	return l, nil
 }
 
+func (m *model) leaseToWait(ctx context.Context, _ scope, _ pool.Table) (lease, error) {
+	select {
+	case m.waiting <- struct{}{}:
+		return &modelLease{database: m.database, free: m.waiting}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
 func (*database) timeWaking() (time.Duration, error) { return 0, nil }
 
 func (d *database) readLoad(countWaits bool) (reading, error) {
@@ -264,7 +274,10 @@ func (l *modelLease) anyFails(rows []*flush.Row) bool {
 }
 
 func (l *modelLease) send(job *flush.Job, rows []*flush.Row) flush.Result {
-	result := flush.Result{Sent: len(rows)}
+	result, waitsOut := flush.Result{Sent: len(rows)}, l.queue > 0 && job.FirstWait >= l.queue
+	if waitsOut {
+		time.Sleep(l.queue)
+	}
 	for i, r := range rows {
 		if numberOf(r) == l.slow {
 			time.Sleep(800 * time.Millisecond)
@@ -274,7 +287,7 @@ func (l *modelLease) send(job *flush.Job, rows []*flush.Row) flush.Result {
 			}
 			return result
 		}
-		if !l.anyFails(rows[i : i+1]) {
+		if waitsOut || !l.anyFails(rows[i:i+1]) {
 			continue
 		}
 		l.work(i)
@@ -285,7 +298,9 @@ func (l *modelLease) send(job *flush.Job, rows []*flush.Row) flush.Result {
 		}
 		if job.Careful {
 			l.mark("named")
-			result.First, result.Failure.End, result.Named = i, i+1, true
+			if result.First, result.Failure.End, result.Named = i, i+1, true; job.AsksHolder { // one transaction has all
+				result.Holder = flush.Holder{Row: uint64(numberOf(r)), Lockers: 1}
+			}
 		}
 		return result
 	}
@@ -426,6 +441,8 @@ func (d *database) outwait(n int, timeout time.Duration) *wire.Error {
 	for began := time.Now(); time.Now().Before(d.lockedTill(n)) || d.tableLocked != nil && d.tableLocked(n); time.Sleep(5 * time.Millisecond) {
 		if timeout > 0 && time.Since(began) >= timeout {
 			return wire.Errorf(wire.CodeCancelled, "")
+		} else if d.queue > 0 && time.Since(began) >= d.queue {
+			break
 		}
 	}
 	time.Sleep(5 * time.Millisecond) // its set-up, its commit and its reset

@@ -10,7 +10,6 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
-	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
 )
 
 // In its session a blocked row would get the time at which it has got a backend. So one that has its time of arrival waits in a
@@ -37,7 +36,7 @@ func (c *Client) flushPatiently(p *pause, patience time.Duration) (over bool) {
 		limited, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		defer context.AfterFunc(p.woken, cancel)()
-		l, err := e.leaseFor(limited, r.scope.Value(), pool.Request{Class: pool.Waiter, Flushes: true, Table: p.lane})
+		l, err := e.acquireToWait(limited, r.scope.Value(), p.lane)
 		refusal, refused := errors.AsType[*wire.Error](err)
 		switch over = err == nil || refused; {
 		case err == nil:

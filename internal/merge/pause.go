@@ -174,6 +174,13 @@ func (all *pauses) hasGone(lock lockID, since time.Duration) bool {
 	return lock != 0 && slot.lock == lock && slot.at > since
 }
 
+// wasPassed is hasGone for others.
+func (all *pauses) wasPassed(lock lockID, since time.Duration) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.hasGone(lock, since)
+}
+
 // release lets a row leave the retries if its lock has gone since its last try, and reports whether it has.
 func (all *pauses) release(r *row, now time.Duration) bool {
 	all.mu.Lock()

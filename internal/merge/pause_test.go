@@ -2,6 +2,7 @@ package merge
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -109,4 +110,68 @@ func TestNoShapeRestsForAHotRow(t *testing.T) {
 		}
 		time.Sleep(time.Minute) // for the timers that are left
 	})
+}
+
+// Transactions take turns at a row, so that it is never free.
+func TestRowsOfAHotKeyGetThroughItsQueue(t *testing.T) {
+	const rounds = 6
+	for _, rows := range []int{30, 1000} {
+		for _, queue := range []time.Duration{600 * ms, 3 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				d := newDatabase(1, 4)
+				d.upserts, d.queue = true, queue
+				d.lockRows(1, time.Hour)
+				crowd(t, newNode(t, d, 24), slices.Repeat([]int{1}, rows), 0, func(_ int, code string, took time.Duration) bool {
+					return code == "" && took <= rounds*queue
+				})
+			})
+		}
+	}
+}
+
+// A job has locked many rows of a table with a busy key. A free row that comes later does not wait for each of them to be found.
+func TestFreeRowPassesACrowdAtAHotTable(t *testing.T) {
+	const busy = 1 << 20
+	for _, rows := range []int{400, 4000} {
+		synctest.Test(t, func(t *testing.T) {
+			d, began := newDatabase(1, 4), time.Now()
+			d.upserts, d.commit = true, 5*ms
+			d.lockRows(rows, time.Minute)
+			e := newNode(t, d, 24)
+			var (
+				wg           sync.WaitGroup
+				late, failed atomic.Int64
+			)
+			send := func(n int) time.Duration {
+				sent := time.Now()
+				if !newModelClient(e).insertNumber(n, 0).succeeded() {
+					failed.Add(1)
+				}
+				return time.Since(sent)
+			}
+			for range 20 {
+				wg.Go(func() {
+					for ; time.Since(began) < 5*time.Second; time.Sleep(ms) {
+						send(busy)
+					}
+				})
+			}
+			time.Sleep(time.Second)
+			for n := range rows {
+				wg.Go(func() { send(n + 1) })
+			}
+			for n := range 20 {
+				time.Sleep(200 * ms)
+				wg.Go(func() {
+					if send(rows+1+n) > time.Second {
+						late.Add(1)
+					}
+				})
+			}
+			if wg.Wait(); late.Load() > 0 || failed.Load() > 0 {
+				t.Errorf("behind %d rows, %d free ones were late, and %d rows failed", rows, late.Load(), failed.Load())
+			}
+			time.Sleep(time.Minute) // for the timers that are left
+		})
+	}
 }

@@ -80,6 +80,8 @@ func (e *Engine) mostSoloFlights() int { return 1 + int(e.load.flights.Load())/2
 func (q *queue) ration() *ration {
 	if q.key.part == solo {
 		return &q.engine.soloFlights
+	} else if q.key.part == inLine {
+		return &q.engine.lineFlights
 	}
 	return &q.engine.load.ration
 }

@@ -18,7 +18,7 @@ func (p part) stripe() batch.Stripe { return batch.Stripe(max(p, firstStripe) - 
 // watchKeys looks at a batch that has just been taken, and not at its outcome: flushes that fight over keys may never
 // commit, and are cut too small to hold a key twice. The caller holds q.mu.
 func (q *queue) watchKeys(entries []batch.Entry[*row], now time.Duration) {
-	if q.key.table == 0 || q.key.part == largeRows || q.key.part == retries || q.key.part == solo {
+	if q.key.table == 0 || q.key.part == largeRows || q.key.part == retries || q.key.part == inLine || q.key.part == solo {
 		return
 	}
 	var noted *table

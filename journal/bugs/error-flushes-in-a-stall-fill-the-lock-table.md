@@ -16,6 +16,6 @@ Case: error-flushes-in-a-stall-fill-the-lock-table
 
 **Cost.** On a default server a flush has a few hundred tables at most.
 
-**Left.** Each node may count on half of a default lock table for the locks that its rows need, so several can still fill it together. Periods that a function writes, and the partitions of a foreign key's parent, are not counted.
+**Left.** Periods that a function writes are not counted. [Parents' partitions](error-foreign-keys-to-a-partitioned-table-fill-the-lock-table-in-a-stall.md) are since.
 
 **Test.** The case, and `TestFlushCountsTheLocksOfTablesAndPeriods`.

@@ -42,11 +42,12 @@ func TestFlushKeepsToItsPartOfTheLockTable(t *testing.T) {
 func TestFlushCountsTheLocksOfOtherTables(t *testing.T) {
 	const (
 		rows, locksEach = 130, 16
-		schema          = `CREATE TABLE far (k int, a int UNIQUE) PARTITION BY LIST (a); CREATE TABLE t (a int); CREATE TABLE logged (a int);
+		schema          = `CREATE TABLE far (k int, a int UNIQUE) PARTITION BY LIST (a); CREATE TABLE t (a int); CREATE TABLE logged (a int); CREATE TABLE child (a int REFERENCES far (a));
 			DO $$ BEGIN
 				FOR i IN 1..14 LOOP CREATE INDEX ON far (k); END LOOP;
 				CREATE TABLE rest PARTITION OF far DEFAULT;
 				FOR i IN 1..110 LOOP EXECUTE format('CREATE TABLE far%s PARTITION OF far FOR VALUES IN (%1$s)', i); END LOOP;
+				INSERT INTO far (a) VALUES (-1);
 			END $$;
 			CREATE FUNCTION log() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO far (a) VALUES (NEW.a); RETURN NEW; END';
 			CREATE TRIGGER log AFTER INSERT ON logged FOR EACH ROW EXECUTE FUNCTION log()`
@@ -54,7 +55,7 @@ func TestFlushCountsTheLocksOfOtherTables(t *testing.T) {
 	eachUsualServer(t, func(t *testing.T, s *stage) {
 		s.admin(schema)
 		c := s.crowd(s.proxied(), rows)
-		for table, value := range map[string]string{"t": "(SELECT k FROM far WHERE a = $1)", "logged": "$1"} {
+		for table, value := range map[string]string{"t": "(SELECT k FROM far WHERE a = $1)", "logged": "$1", "child": "least($1, -1)"} {
 			row := numbered("INSERT INTO " + table + " VALUES (" + value + ")")
 			c.warm(row)
 			expectCodes(t, c.abreast(row), nil)

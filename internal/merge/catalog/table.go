@@ -180,6 +180,7 @@ type ForeignKey struct {
 	ParentSQL        string // for a FROM clause
 	ParentColumns    []string
 	ParentPartitions int  // at all levels
+	ParentIndexes    int  // that each of those has from the parent
 	Alike            bool // the columns on both sides have the same operators, and no cast that could read a setting
 	Self             bool // the parent is this table, or in its partition tree
 	Nameable         bool // the role may name the parent, and no policy applies to it there

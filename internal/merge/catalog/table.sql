@@ -271,6 +271,7 @@ SELECT pg_catalog.json_build_object(
         'parentColumns', ARRAY(
           SELECT (SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid = p.oid AND attnum = n) FROM pg_catalog.unnest(confkey) n),
         'parentPartitions', (SELECT pg_catalog.sum(pg_catalog.cardinality(oids)) - 1 FROM levels WHERE top = p.oid),
+        'parentIndexes', (SELECT pg_catalog.count(*) FROM pg_catalog.pg_index WHERE indrelid = p.oid),
         'self', coalesce(pg_catalog.pg_partition_root(p.oid)::oid, p.oid) = t.root,
         'nameable', nameable, 'readable', nameable AND pg_catalog.has_table_privilege(p.oid, 'SELECT'))
       FROM pg_catalog.pg_class p,

@@ -1,6 +1,7 @@
 package flush
 
 import (
+	"bytes"
 	"encoding/json"
 	"regexp"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
-// Holder stands for one version of a table's row, with the transactions that have last locked it. Zero is unknown.
-type Holder uint64
+// Holder has hashes of one version of a table's row, and of the transactions that have last locked it. Zero is unknown.
+type Holder struct{ Row, Lockers uint64 }
 
 // awaitedRow finds that row in the context of a wait. Not all of the server's languages spell it so.
 var awaitedRow = regexp.MustCompile(`^[^\n"]*(\(\d+,\d+\))[^\n"]*"([^\n]+)"(\n|$)`)
@@ -28,15 +29,16 @@ FROM named WHERE (SELECT pg_catalog.count(*) FROM named) = 1 AND relkind = 'r' A
 func (b *Backend) findHolder(t *Table, err error) Holder {
 	e, refused := wire.Refusal(err)
 	if !refused || b.lost || !t.facts.RunsQueries {
-		return 0
+		return Holder{}
 	}
 	found := awaitedRow.FindStringSubmatch(e.Where)
 	if found == nil {
-		return 0
+		return Holder{}
 	}
 	param, _ := json.Marshal([]string{t.facts.RelationList(), found[1], found[2]}) // of strings
-	if row, _ := b.Query(holderSQL, string(param)); len(row) > 0 {
-		return Holder(xxhash.Sum64(row))
+	row, _ := b.Query(holderSQL, string(param))
+	if version, lockers, seen := bytes.Cut(row, []byte("<xmax>")); seen {
+		return Holder{xxhash.Sum64(version), xxhash.Sum64(lockers)}
 	}
-	return 0
+	return Holder{}
 }

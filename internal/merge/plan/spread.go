@@ -12,12 +12,17 @@ type Spread struct {
 	Slot    int
 }
 
-// noteLocks covers the statement's own table, and all that it or its functions look up or write.
+// noteLocks covers the statement's own table, all that it or its functions look up or write, and their parents.
 func (b *builder) noteLocks() {
 	p := &b.plan
 	note := func(t *catalog.Table) {
-		if p.Locks += 1 + t.MostIndexes + 2*len(t.ForeignKeys); t.Partitioned {
+		if p.Locks += 1 + t.MostIndexes; t.Partitioned {
 			p.Locks++
+		}
+		for _, k := range t.ForeignKeys {
+			if p.Locks += 1 + k.ParentIndexes; k.ParentPartitions > 0 {
+				p.Spreads = append(p.Spreads, Spread{OID: k.Parent, Partitions: k.ParentPartitions, Locks: 1 + k.ParentIndexes})
+			}
 		}
 		for _, c := range t.Columns {
 			p.Locks += len(c.Sequences)
