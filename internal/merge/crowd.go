@@ -10,8 +10,8 @@ import (
 // A rollback shows one blocked row. Where keys are shared, its flush must first outwait other flushes, so a crowd behind one
 // transaction's many locks would take very long to find. But once that transaction is known, a short wait for it shows as much.
 
-// minCrowd is how many of a flight's rows show that it has such a crowd.
-const minCrowd = 4
+// minCrowd is how many such rows a flight finds before it gives up the rest. Fewer cost its free rows less than the retries would.
+const minCrowd = 32
 
 // holders has the transactions that a flight has waited for in vain.
 type holders struct {
