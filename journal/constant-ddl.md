@@ -28,7 +28,7 @@ or three spoilt studies. One change causes two or three setbacks, so an ordinary
 
 ## What is left
 
-- Exclusive locks of 300 ms with no gap between them gave 61 refusals in one run. Parked rows do not queue for the lock, so they can miss every turn.
+- Exclusive locks of 300 ms with no gap between them gave 61 refusals in one run. Parked rows do not queue for the lock, so they can miss every turn. [They do since](bugs/hang-crowd-starves-behind-exclusive-locks-that-leave-no-gap.md).
 - With 16 stress runs at once on that machine, the worst waits were still 15 to 39 s, and five rows got 53000.
 - `ALTER ROLE SET`, 20 times a second on one role, retires each new backend before its first use. That is the likely cause of 38 refusals in one run.
 - By reading, a catalog that is locked for twice `connect-timeout` refuses logins that are not cached, and a panic in a study still ends the node.

@@ -10,25 +10,35 @@ import (
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
-// Most rows of a hot key ask for no backend, and merge again once another has got past its lock. But transactions may queue for it
-// for longer than a flush waits. Rows that have so failed again take one place in that queue together, in a flush on a waiter's backend.
-// Each of them needs that lock, so the wait holds up no free row. See journal/bugs/error-updates-of-a-hot-row-starve-behind-a-queue-of-transactions.md.
+// Most rows of a hot key ask for no backend, and most behind a table's lock get none. They merge again once another has got past it.
+// But transactions may queue for the lock for longer than a flush waits. Rows that have so failed again take one place in that queue
+// together, in a flush on a waiter's backend. Each of them needs that lock, so the wait holds up no free row.
+// See journal/bugs/error-updates-of-a-hot-row-starve-behind-a-queue-of-transactions.md.
 
 const (
 	// Such a flush waits for at most longestInLine, since no cancel reaches it. A row with a timeout under shortestInLine stays out.
 	shortestInLine, longestInLine = time.Second, 4 * time.Second
 	// Without a backend after lineLease, its rows are retried like others.
-	lineLease = 500 * time.Millisecond
+	lineLease = time.Second
 )
 
-// linesUp reports whether a follower should go in such a flush now. It does so once for each row that has got past its lock.
-func (c *Client) linesUp(now time.Duration) bool {
+// linesUp reports whether a row should go in such a flush now. It does so once for each row that has got past its lock.
+func (c *Client) linesUp(p *pause, now time.Duration) bool {
 	r, wait := &c.row, min(cmp.Or(c.request.StatementTimeout, longestInLine), longestInLine)
-	if r.releases == 0 || wait < shortestInLine || !c.engine.pauses.wasPassed(r.lock, r.linedAt) {
+	needsTable := r.outcome == Blocked && r.obstacle == tableLock && r.unit == nil && !r.shape.Plan.Solo && c.request.LockTimeout == 0
+	if p.asks && !needsTable || r.releases == 0 || wait < shortestInLine || !c.engine.pauses.wasPassed(r.lock, r.linedAt) {
 		return false
 	}
-	r.linedAt, r.lineWait, r.released, r.early = now, wait, false, false
+	r.linedAt, r.lineWait, r.linesForTable, r.released = now, wait, needsTable, false
 	return true
+}
+
+func (r *row) routeToLine(key *queueKey) {
+	if key.part, key.lane = inLine, r.lane; r.linesForTable {
+		key.shape = r.shape // another may need other tables
+	} else {
+		key.lock = r.lock
+	}
 }
 
 // lease waits for the backend of a flight.
@@ -44,8 +54,11 @@ func (q *queue) lease() (lease, error) {
 // fitToLine completes the job of such a flush. It takes no lock that others need, ahead of the one that it waits for.
 func (f *flight) fitToLine(rows []*row) {
 	job := &f.job
-	job.FirstWait, job.Lookout, job.ReachLocks, job.Queues, job.SharedKeys, job.HotKeys = f.lineWait, nil, 0, false, false, true
-	job.Careful = job.Careful || rows[0].anyRow(func(r *row) bool { return r.shape.Plan.Code != nil })
+	job.LongWait, job.ForTable, job.Queues, job.ReachLocks = f.lineWait, f.queue.key.lock == 0, false, 0
+	if !job.ForTable {
+		job.Lookout, job.SharedKeys, job.HotKeys = nil, false, true
+		job.Careful = job.Careful || rows[0].anyRow(func(r *row) bool { return r.shape.Plan.Code != nil })
+	}
 }
 
 // endLine follows it. Its time says nothing of the server or its tables, and if it has waited in vain, so would each of its rows.

@@ -274,7 +274,7 @@ func (l *modelLease) anyFails(rows []*flush.Row) bool {
 }
 
 func (l *modelLease) send(job *flush.Job, rows []*flush.Row) flush.Result {
-	result, waitsOut := flush.Result{Sent: len(rows)}, l.queue > 0 && job.FirstWait >= l.queue
+	result, waitsOut := flush.Result{Sent: len(rows)}, l.queue > 0 && job.LongWait >= l.queue
 	if waitsOut {
 		time.Sleep(l.queue)
 	}

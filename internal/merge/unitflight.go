@@ -24,7 +24,7 @@ func (r *row) routeUnit(now time.Duration) queueKey {
 	case now < r.shape.unitTurnsTill.load():
 		key.part = firstStripe
 	case r.lineWait > 0:
-		key.part, key.lane, key.lock = inLine, r.lane, r.lock
+		r.routeToLine(&key)
 	case r.isRetry():
 		key.part = retries
 	case r.anyRow(func(r *row) bool { return r.shape.Plan.CachesFew }):

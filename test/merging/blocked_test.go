@@ -1,6 +1,7 @@
 package merging
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -85,4 +86,38 @@ func TestCrowdMergesOnceItsTableIsFree(t *testing.T) {
 		}
 		s.expectMerged(s.metrics().Since(before), rows)
 	}, "--max-backends", "4")
+}
+
+// Each exclusive lock is asked for before the last has gone, so only those in the server's queue get through.
+func TestCrowdGetsThroughLocksThatLeaveNoGap(t *testing.T) {
+	const rows, mostRounds = 120, 20
+	eachStage(t, []string{"CREATE TABLE t (id bigserial, k int)"}, func(t *testing.T, s *stage) {
+		c, row := s.crowd(s.proxied(), rows), numbered("INSERT INTO t (k) VALUES ($1)")
+		c.warm(row)
+		s.admin("DELETE FROM t")
+		holder, next := s.hold("LOCK t"), s.direct.Dial(t)
+		for n, client := range c.clients {
+			harness.Must(t, client.Send(row(n)))
+		}
+		waiting := func(mode, since string) func() bool {
+			return func() bool {
+				return s.count("SELECT count(*) FROM pg_locks JOIN pg_database d ON d.oid = database WHERE datname = current_database() AND mode = '"+mode+
+					"' AND waitstart < now() - interval '"+since+"'") > 0
+			}
+		}
+		for round := 0; holder.MustQuery(t, "SELECT count(*) FROM t")[0] != fmt.Sprint(rows); round++ {
+			if round == mostRounds {
+				t.Fatalf("after %d locks, only %v rows are stored", round, holder.MustQuery(t, "SELECT count(*) FROM t"))
+			}
+			harness.Eventually(t, "a row to wait", waiting("RowExclusiveLock", "0.5 s"))
+			harness.Must(t, next.Send(harness.Query("BEGIN; LOCK t")))
+			harness.Eventually(t, "the next lock to wait", waiting("AccessExclusiveLock", "0 s"))
+			holder.MustQuery(t, "COMMIT")
+			expect(t, next, "")
+			holder, next = next, holder
+		}
+		for _, client := range c.clients {
+			expect(t, client, "")
+		}
+	}, fewBackends...)
 }
