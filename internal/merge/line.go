@@ -11,7 +11,7 @@ import (
 )
 
 // Most rows of a hot key ask for no backend, and most behind a table's lock get none. They merge again once another has got past it.
-// But transactions may queue for the lock for longer than a flush waits. Rows that have so failed again take one place in that queue
+// But transactions may queue for the lock for longer than a flush waits. Rows that fail although others get past take one place in that queue
 // together, in a flush on a waiter's backend. Each of them needs that lock, so the wait holds up no free row.
 // See journal/bugs/error-updates-of-a-hot-row-starve-behind-a-queue-of-transactions.md.
 
@@ -22,11 +22,12 @@ const (
 	lineLease = time.Second
 )
 
-// linesUp reports whether a row should go in such a flush now. It does so once for each row that has got past its lock.
+// linesUp reports whether a row should go in such a flush now. It does so if another has got past its lock lately, and since its own last time there.
 func (c *Client) linesUp(p *pause, now time.Duration) bool {
 	r, wait := &c.row, min(cmp.Or(c.request.StatementTimeout, longestInLine), longestInLine)
 	needsTable := r.outcome == Blocked && r.obstacle == tableLock && r.unit == nil && !r.shape.Plan.Solo && c.request.LockTimeout == 0
-	if p.asks && !needsTable || r.releases == 0 || wait < shortestInLine || !c.engine.pauses.wasPassed(r.lock, r.linedAt) {
+	// One that could have a backend tries that first, since there it keeps its cancel.
+	if p.asks && (!needsTable || r.releases == 0) || wait < shortestInLine || !c.engine.pauses.wasPassed(r.lock, max(r.linedAt, now-longestInLine)) {
 		return false
 	}
 	r.linedAt, r.lineWait, r.linesForTable, r.released = now, wait, needsTable, false

@@ -14,7 +14,7 @@ Case: error-updates-of-a-hot-row-starve-behind-a-queue-of-transactions
 | A longer wait among the table's retries | Not built. They have one flight, and rows with brief locks would stand by |
 | **Such rows wait together, in a flush on a waiter's backend** | Chosen |
 
-**Fix.** A row that was released and is blocked again parks in a queue for its lock. That flush waits for up to 4 s, or its rows' shortest `statement_timeout`, but only in its first statement. It takes no turn and no lock ahead of its check, so it holds only what its clients would hold in that wait.
+**Fix.** A row that is blocked although another has just got past parks in a queue for its lock. That flush waits for up to 4 s, or its rows' shortest `statement_timeout`, but only in its first statement. It takes no turn and no lock ahead of its check, so it holds only what its clients would hold in that wait.
 The longest wait in the case was then 3.8 s, and directly 1.8 s.
 
 **Cost.** A cancel or a timeout of such a row can come 4 s late.
