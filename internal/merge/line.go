@@ -22,20 +22,34 @@ const (
 	lineLease = time.Second
 )
 
-// linesUp reports whether a row should go in such a flush now. It does so if another has got past its lock lately, and since its own last time there.
-func (c *Client) linesUp(p *pause, now time.Duration) bool {
-	r, wait := &c.row, min(cmp.Or(c.request.StatementTimeout, longestInLine), longestInLine)
-	needsTable := r.outcome == Blocked && r.obstacle == tableLock && r.unit == nil && !r.shape.Plan.Solo && c.request.LockTimeout == 0
-	// One that could have a backend tries that first, since there it keeps its cancel.
-	if p.asks && (!needsTable || r.releases == 0) || wait < shortestInLine || !c.engine.pauses.wasPassed(r.lock, max(r.linedAt, now-longestInLine)) {
+// mayWaitInLine returns for how long, or zero. Only the server can keep a lock_timeout.
+func (r *Request) mayWaitInLine() time.Duration {
+	wait := min(cmp.Or(r.StatementTimeout, longestInLine), longestInLine)
+	if wait < shortestInLine || r.LockTimeout > 0 {
+		return 0
+	}
+	return wait
+}
+
+// follows reports whether a row may leave the wait for its lock to others.
+func (r *row) follows() bool { return r.hot && r.needsOnlyItsLock() }
+
+// needsItsTable reports whether a blocked row has waited for that, although another had got past.
+func (r *row) needsItsTable() bool {
+	return r.outcome == Blocked && r.obstacle == tableLock && r.releases > 0 && r.unit == nil && !r.shape.Plan.Solo
+}
+
+// lineUp has a row go in such a flush next, if another has got past its lock lately, and since its own last time there. It reports whether it will.
+func (e *Engine) lineUp(r *row, now time.Duration) bool {
+	if r.lineWait == 0 || !e.pauses.wasPassed(r.lock, max(r.linedAt, now-longestInLine)) {
 		return false
 	}
-	r.linedAt, r.lineWait, r.linesForTable, r.released = now, wait, needsTable, false
+	r.linedAt, r.linesUp, r.linesForTable, r.released = now, true, r.obstacle == tableLock, false
 	return true
 }
 
 func (r *row) routeToLine(key *queueKey) {
-	if key.part, key.lane = inLine, r.lane; r.linesForTable {
+	if key.part = inLine; r.linesForTable {
 		key.shape = r.shape // another may need other tables
 	} else {
 		key.lock = r.lock
@@ -49,7 +63,7 @@ func (q *queue) lease() (lease, error) {
 	}
 	ctx, cancel := context.WithTimeout(q.engine.ctx, lineLease)
 	defer cancel()
-	return q.engine.server.leaseToWait(ctx, q.scope, q.key.lane)
+	return q.engine.server.leaseToWait(ctx, q.scope, laneKey{database: q.scope.login.Database, oid: q.key.table}.hash(q.engine.spellings.seed))
 }
 
 // fitToLine completes the job of such a flush. It takes no lock that others need, ahead of the one that it waits for.

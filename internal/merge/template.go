@@ -129,22 +129,25 @@ func (t *template) touch(now time.Duration) {
 // lane identifies the table that t writes, as far as that is known. In doubt it
 // errs towards two lanes for a table, which costs a backend and holds up nobody.
 func (t *template) lane(seed maphash.Seed, huge bool) pool.Table {
-	type table struct {
-		database string
-		oid      uint32
-		name     sqltext.Name
-		scope    unique.Handle[scope]
-		huge     bool // see hugeRow
-	}
 	s := t.key.scope.Value()
-	key := table{database: s.login.Database, huge: huge}
+	key := laneKey{database: s.login.Database, huge: huge}
 	if v := t.verdict.Load(); v != nil && v.shape != nil {
 		key.oid = v.plan.Table.OID
 	} else if key.name = t.form.table; key.name.Schema == "" {
 		key.scope = t.key.scope
 	}
-	return pool.Table(maphash.Comparable(seed, key))
+	return key.hash(seed)
 }
+
+type laneKey struct {
+	database string
+	oid      uint32
+	name     sqltext.Name
+	scope    unique.Handle[scope]
+	huge     bool // see hugeRow
+}
+
+func (k laneKey) hash(seed maphash.Seed) pool.Table { return pool.Table(maphash.Comparable(seed, k)) }
 
 func (t *template) studying() *study {
 	t.mu.Lock()

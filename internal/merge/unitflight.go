@@ -23,7 +23,7 @@ func (r *row) routeUnit(now time.Duration) queueKey {
 	switch {
 	case now < r.shape.unitTurnsTill.load():
 		key.part = firstStripe
-	case r.lineWait > 0:
+	case r.linesUp:
 		r.routeToLine(&key)
 	case r.isRetry():
 		key.part = retries

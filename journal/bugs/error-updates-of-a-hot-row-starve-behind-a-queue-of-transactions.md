@@ -15,7 +15,7 @@ Case: error-updates-of-a-hot-row-starve-behind-a-queue-of-transactions
 | **Such rows wait together, in a flush on a waiter's backend** | Chosen |
 
 **Fix.** A row that is blocked although another has just got past parks in a queue for its lock. That flush waits for up to 4 s, or its rows' shortest `statement_timeout`, but only in its first statement. It takes no turn and no lock ahead of its check, so it holds only what its clients would hold in that wait.
-The longest wait in the case was then 3.8 s, and directly 1.8 s.
+Its batch mates with that key go with it. At first they went by the retries, and since the lock seemed gone at each round, some went to and fro for 10 s. The longest wait in eight runs was then 1.7 to 3.4 s, and directly about 1.8 s.
 
 **Cost.** A cancel or a timeout of such a row can come 4 s late.
 
