@@ -17,8 +17,12 @@ import (
 type studyLine struct {
 	mu      sync.Mutex
 	running []pool.Table
-	waiting []*lineUp
+	waiting []*lineUp // the oldest first
+	aged    bool      // the last turn went by age
 }
+
+// Every second turn goes to the oldest study that rows wait for, if that has been in line for so long. Under constant DDL it would get none.
+const overdueStudy = time.Second
 
 type lineUp struct {
 	study *study
@@ -26,6 +30,7 @@ type lineUp struct {
 	table pool.Table
 	name  sqltext.Name // of the table, while another study may read its facts ahead
 	turn  chan *desk
+	since time.Time
 
 	beingRead bool // by another
 }
@@ -50,7 +55,7 @@ func (l *studyLine) enter(u *lineUp) *desk {
 		l.mu.Unlock()
 		return nil
 	}
-	u.turn = make(chan *desk, 1)
+	u.turn, u.since = make(chan *desk, 1), time.Now()
 	l.waiting = append(l.waiting, u)
 	l.mu.Unlock()
 	return <-u.turn
@@ -68,9 +73,15 @@ func (l *studyLine) leave(u *lineUp, d *desk) (handed bool) {
 		}
 		return 0
 	}
+	agesNow, overdue := !l.aged, time.Now().Add(-overdueStudy)
+	l.aged = false
 	for _, other := range l.waiting {
-		if !other.beingRead && !slices.Contains(l.running, other.table) &&
-			(next == nil || cmp.Or(follows(other)-follows(next), other.study.wanted.Load()-next.study.wanted.Load()) > 0) {
+		if other.beingRead || slices.Contains(l.running, other.table) {
+			continue
+		} else if l.aged = agesNow && other.since.Before(overdue) && other.study.wanted.Load() > 0; l.aged {
+			next = other
+			break
+		} else if next == nil || cmp.Or(follows(other)-follows(next), other.study.wanted.Load()-next.study.wanted.Load()) > 0 {
 			next = other
 		}
 	}

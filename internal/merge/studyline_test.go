@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/pg/sqltext"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/pool"
@@ -77,4 +78,31 @@ func TestStudyInALongLineReadsForTheNext(t *testing.T) {
 	if again, _ := line.company(all[0]); again != nil {
 		t.Errorf("it reads %v again", again)
 	}
+}
+
+// Migrations keep outdating the busy forms of its table.
+func TestRareFormGetsItsStudy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var line studyLine
+		run := func(wanted int32) {
+			u := &lineUp{study: new(study), table: 1}
+			u.study.wanted.Store(wanted)
+			line.enter(u)
+			time.Sleep(20 * ms)
+			line.leave(u, nil)
+		}
+		began := time.Now()
+		for range 3 {
+			go func() {
+				for time.Since(began) < time.Minute {
+					run(10)
+				}
+			}()
+		}
+		synctest.Wait()
+		if run(1); time.Since(began) > 2*overdueStudy {
+			t.Errorf("it has waited for %v", time.Since(began))
+		}
+		time.Sleep(2 * time.Minute)
+	})
 }

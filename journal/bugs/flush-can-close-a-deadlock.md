@@ -58,3 +58,11 @@ So such a server's locks are listed more often. The case was then right on 18. I
 Flushes on hot keys wait that long for each other, and so would mostly be wary. It was not kept. Nothing is left to try but flushes of one row.
 
 **Test.** `TestFlushMakesNoBystanderADeadlocksVictim`, with upserts, updates, a trigger, a new key, a parent and units.
+
+## Why no further attempt was built
+
+Only a flush that never waits while it holds another client's key is safe, so each option was judged by that, on paper.
+
+- The shortest `lock_timeout` is 1 ms, and the server fails whoever runs the check. Only a superuser can make that the flush.
+- Rows could go singly whenever a waiting session holds their table. That is exact. But single rows on a hot key wait for each other, and so would keep that state on.
+- The timeouts of roles could be read from `pg_db_role_setting`. That misses the case's, and leaves the millisecond.
