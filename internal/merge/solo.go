@@ -78,12 +78,14 @@ func (e *Engine) mostSoloFlights() int { return 1 + int(e.load.flights.Load())/2
 
 // ration returns what counts the queue's flights. Fewer solo ones would have no larger commits, so their rows would only wait.
 func (q *queue) ration() *ration {
-	if q.key.part == solo {
+	switch q.key.part {
+	case solo:
 		return &q.engine.soloFlights
-	} else if q.key.part == inLine {
+	case inLine:
 		return &q.engine.lineFlights
+	default:
+		return &q.engine.load.ration
 	}
-	return &q.engine.load.ration
 }
 
 // countOutcome tells the metrics about a statement that has ended.

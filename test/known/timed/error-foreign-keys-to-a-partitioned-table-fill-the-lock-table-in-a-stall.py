@@ -25,7 +25,9 @@ def partitioned(name, count):
 def case(site):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     server = site.postgres(max_connections=100, shared_buffers="128MB", autovacuum="off")  # the server's defaults
-    server.sql("SET synchronous_commit = off", *partitioned("users", PARTITIONS), *partitioned("other", 32), "INSERT INTO users SELECT generate_series(0, 99999)")
+    server.sql(
+        "SET synchronous_commit = off", *partitioned("users", PARTITIONS), *partitioned("other", 32), "INSERT INTO users SELECT generate_series(0, 99999)"
+    )
     server.sql("CREATE TABLE events (id bigserial PRIMARY KEY, user_id bigint REFERENCES users)")
     nodes, bystander, operator = [site.proxy(server) for _ in range(2)], server.wire(), server.wire()
     clients = [random.choice(nodes).wire(timeout=60) for _ in range(CLIENTS)]
