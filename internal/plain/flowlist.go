@@ -36,8 +36,12 @@ func (f *flow) takeSelectInto(c *cursor) bool {
 
 func fillsSeveral(c cursor) bool { return c.done() || c.is("*", "distinct", "all") || isSpread(c) }
 
-// namesValues takes (VALUES ..) AS v (a, b), or v (a, b) AS (VALUES ..), and reports whether c is either.
+// namesValues takes (VALUES ..) AS v (a, b), also behind USING, or v (a, b) AS (VALUES ..), and reports whether c is either.
 func (f *flow) namesValues(c cursor) bool {
+	rest := c
+	if rest.takeOperand("using"); rest.take("using") {
+		c = rest
+	}
 	list, ahead := c.takeBrackets("(", ")")
 	c.take("as")
 	whole, columns := lastOf(c.takeName()), plainNames(c.takeList())

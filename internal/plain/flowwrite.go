@@ -63,9 +63,10 @@ func isSpread(c cursor) bool {
 	return false
 }
 
-// spread takes an insert's values from such a one on. Each may go to any column, unless the last is NEW, or a variable whose fields are known.
+// spread takes an insert's values from such a one on. The fields of NEW or of a known variable go to their places, and all else may go to any column.
 func (f *flow) spread(w *storing, columns, values []cursor, first int) {
-	if c := values[first]; first == len(values)-1 && c.take("new", ".", "*") {
+	switch c := values[first]; {
+	case c.take("new", ".", "*"):
 		for i := first; i < len(columns); i++ {
 			name := variableAt(&columns[i])
 			w.inserted[name] = append(w.inserted[name], from(newColumn, ordinal(i-first+1)))
@@ -73,9 +74,8 @@ func (f *flow) spread(w *storing, columns, values []cursor, first int) {
 		if columns == nil {
 			w.newAfter = append(w.newAfter, first)
 		}
-		return
-	}
-	if c := values[first]; first == len(values)-1 && f.rowTypes[wordAt(&c)] != nil && c.next().next().is("*") {
+		first++
+	case f.rowTypes[wordAt(&c)] != nil && c.next().next().is("*"):
 		for i, field := range f.rowTypes[wordAt(&c)] {
 			name := numbered(first + i + 1)
 			if first+i < len(columns) {
@@ -83,7 +83,7 @@ func (f *flow) spread(w *storing, columns, values []cursor, first int) {
 			}
 			w.inserted[name] = append(w.inserted[name], f.fieldOf(wordAt(&c), field.name))
 		}
-		return
+		first++
 	}
 	for _, value := range values[first:] {
 		w.inserted[star] = append(w.inserted[star], f.placed(value))

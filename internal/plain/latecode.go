@@ -178,6 +178,7 @@ func (j *lateJudge) readFunction(f *function) (read bool) {
 		if newCursor([]byte(f.Source), standard).hasAny("into", "for", "foreach", "execute", "open", "set") { // or only its callers get that
 			j.loose = append(j.loose, result...)
 		}
+		j.readReturnedRows(f)
 		for i, mode := range f.Modes {
 			if mode != "i" && i < len(f.Names) {
 				result = append(result, strand{spring: argumentOf(f.Name, f.Names[i])})
@@ -187,6 +188,17 @@ func (j *lateJudge) readFunction(f *function) (read bool) {
 	j.define(spring{aResult, f.Name}, result)
 	j.define(spring{aResult, strconv.Itoa(int(f.OID))}, result)
 	return read
+}
+
+// readReturnedRows gives NEW whatever a trigger returns in its place.
+func (j *lateJudge) readReturnedRows(f *function) {
+	for c := newCursor([]byte(f.Source), standard); f.Result == triggerOID && !c.done(); c.advance() {
+		if rest := *c.next(); c.is("return") {
+			j.define(spring{newColumn, star}, j.value(rest.takeStatement()).without(func(s strand) bool {
+				return s.spring == spring{newColumn, star} || s.spring == spring{aName, "old"}
+			}))
+		}
+	}
 }
 
 // noteTablesRead names the tables of a parsed body, as a text would, unless it has only an insert's own target.

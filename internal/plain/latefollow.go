@@ -127,7 +127,7 @@ func (j *lateJudge) follow(r *row, o origins, through taint, seen followed) (all
 				t = spanned
 			}
 		case anAssigned:
-			if t = j.follow(r, j.defined[spring{aName, s.name}], s.through, seen); j.into[s.name] {
+			if t = j.follow(r, slices.Concat(j.defined[spring{aName, s.name}], j.defined[fieldsOf(s.name)]), s.through, seen); j.into[s.name] {
 				t |= j.followLoose(r, s.through, seen)
 			}
 		case anUncalled:
@@ -147,12 +147,12 @@ func (j *lateJudge) follow(r *row, o origins, through taint, seen followed) (all
 
 func (j *lateJudge) followName(r *row, s strand, seen followed) taint {
 	definition, isDefined := j.defined[s.spring]
-	t, others := j.follow(r, definition, s.through, seen), taint(0)
+	t, others := j.follow(r, definition, s.through, seen), j.follow(r, j.unpacked[s.name], s.through&^taken, seen)
 	if !seen[direct] {
-		if others = j.followLoose(r, s.through, seen); j.listed[s.name] {
+		if others |= j.followLoose(r, s.through, seen); j.listed[s.name] {
 			others |= j.follow(r, j.aliased, s.through, seen)
 		}
-		if others |= j.follow(r, j.unpacked[s.name], s.through&^taken, seen); j.listed[s.name] && s.name != star {
+		if j.listed[s.name] && s.name != star {
 			others |= j.follow(r, j.rowFields, s.through&^taken, seen)
 		}
 		if j.returns {
@@ -161,6 +161,9 @@ func (j *lateJudge) followName(r *row, s strand, seen followed) taint {
 	}
 	if j.rounded[s.name] && (t&clocked != 0 || j.into[s.name] && others&clocked != 0) {
 		t |= cut
+	}
+	if others&clocked == 0 && (isDefined || j.stamps[s.name] != 0) { // a span that is only loose makes no lease
+		others &^= spanned | backwards
 	}
 	switch others &^= chooses; {
 	case j.stamps[s.name] != 0:

@@ -230,6 +230,8 @@ func (j *lateJudge) isGuarded(r *row) bool {
 // isGuard reports whether a condition compares a stamped column with the clock. These are harmless: one that equates two names;
 // one that only chooses the stamp; one that a late time can only make false; and a lease, which asks for a time that is a span below the one that it stores.
 func (j *lateJudge) isGuard(r *row, c condition) bool {
+	left := j.spelledOut(c.origins[:c.right], 0)
+	c.origins, c.right = slices.Concat(left, j.spelledOut(c.origins[c.right:], 0)), len(left)
 	stamped := c.without(func(s strand) bool { return j.stamps[s.name] == 0 })
 	if c.bare || c.decides != "" && !slices.ContainsFunc(stamped, func(s strand) bool { return s.name != c.decides }) && j.stamps[c.decides] != 0 {
 		return false
@@ -247,9 +249,27 @@ func (j *lateJudge) isGuard(r *row, c condition) bool {
 		slices.ContainsFunc(other, func(s strand) bool { return isClock(s) && j.lacksSpan(r, append(c.without(isClock), s)) })
 }
 
+// spelledOut puts what variables are made of in their places, so that a condition reads the same with or without them.
+func (j *lateJudge) spelledOut(o origins, depth int) (out origins) {
+	for _, s := range o {
+		value := j.defined[s.spring]
+		if j.steps += len(value); s.kind != aName || value == nil || j.into[s.name] || j.isColumn(s.name) || depth == maxDepth || j.steps > maxSteps {
+			out = append(out, s)
+		} else {
+			out = append(out, j.spelledOut(slices.Clone(value).via(s.through), depth+1)...)
+		}
+	}
+	return out
+}
+
 // lacksSpan reports whether the parts of a condition have a stamped column and the clock, and are no lease.
 func (j *lateJudge) lacksSpan(r *row, parts origins) bool {
 	var all, stamp taint
+	if slices.ContainsFunc(parts, func(s strand) bool { return j.stamps[s.name] != 0 && s.through&chooses == 0 }) { // a subquery's own conditions have no span for it
+		parts = parts.without(func(s strand) bool {
+			return s.through&chooses != 0 && j.follow(r, origins{s}, 0, followed{})&(clocked|stored) == 0 || s.kind == aName && j.columnsOf(s.name) != nil
+		})
+	}
 	for _, s := range parts {
 		if t := j.stamps[s.name]; t != 0 && (s.kind == aName || s.kind == anAlias) && stamp == 0 && j.defined[spring{aName, s.name}] == nil { // the column itself
 			if all, stamp = all|stored, t; s.through&increased != 0 {

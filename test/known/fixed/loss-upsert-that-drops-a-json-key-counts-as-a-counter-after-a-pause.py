@@ -29,7 +29,7 @@ def case(site):
     server.sql(*SETUP)
     node = site.proxy(server)
     for sql, _ in WRITES:
-        until(lambda: node.wire().query(sql.replace("@", "0")).ok)
+        until(lambda sql=sql: node.wire().query(sql.replace("@", "0")).ok)
     early, late = [node.wire() for _ in WRITES], [node.wire() for _ in WRITES]
     time.sleep(1.1)
     if not CONTROL:
