@@ -23,7 +23,7 @@ A first version took a backend for new only if its dial began after the request.
 
 A backend cannot forget a custom name, and cannot log in without its role's defaults. So a client from before reads '' where directly it reads NULL.
 Refusing every statement that reads the name would fail `nullif(current_setting(..), '')`, the usual spelling, whose answer is right. We first refused only those that may store something, and a read got '' in silence.
-Now the proof knows that spelling and its twin with `coalesce`, in texts and in stored trees, and every other read is refused. So is one by a computed name, though it may be of another setting.
+Now the proof knows that spelling and its twin with `coalesce`, in texts and in stored trees, and every other read is refused. So is one by a computed name whose beginning fits. Unproved code is [refused only in a write](bugs/error-unrelated-new-default-gets-unproved-reads-refused.md).
 
 ## A revoked membership after `SET ROLE`
 

@@ -36,7 +36,7 @@ func (s *scanner) command(c cursor) {
 		}
 	case "show":
 		s.Kinds |= varies | resumes | ShowsCustom
-		include(&s.Tells, customName(settingName(&rest))...)
+		s.tells(settingName(&rest))
 	case "fetch", "move":
 		s.Kinds |= varies | resumes
 	case "notify":

@@ -15,10 +15,14 @@ import (
 //	COALESCE(current_setting(name, true), '')
 
 // MayTell reports whether the statement may tell that a custom setting is empty, and not missing. A name that is computed beside
-// pg_settings is taken for one of those, which has no custom ones.
+// pg_settings is taken for one of those, which has no custom ones. Code that cannot be read counts only in a write.
 func (v *Verdict) MayTell(name string) bool {
-	return v.Kinds.Has(Unseen) || v.Kinds&unseenWork == unseenWork || slices.Contains(v.Tells, name) ||
-		slices.Contains(v.Tells, Unknown) && (v.Kinds.Has(Writes) || !v.Kinds.Has(ShowsOrigins))
+	writes := v.Kinds.Has(Writes)
+	fits := func(told string) bool {
+		start, _, computed := strings.Cut(told, holePrefix)
+		return told == name || computed && strings.HasPrefix(name, start) && (writes || !v.Kinds.Has(ShowsOrigins))
+	}
+	return writes && v.Kinds.Has(Unseen) || v.Kinds&unseenWork == unseenWork || slices.ContainsFunc(v.Tells, fits)
 }
 
 // readSetting follows a call of current_setting.
@@ -32,25 +36,26 @@ func (w *walk) readSetting(args []argument) {
 		masked = missingOK == "true"
 	}
 	for _, name := range names {
-		custom := customName(name)
-		if include(&w.Reads, custom...); len(custom) > 0 {
-			w.Kinds |= ShowsCustom
+		if hasHole(name) {
+			include(&w.Reads, Unknown)
+		} else if strings.Contains(name, ".") {
+			include(&w.Reads, settings.FoldName(name))
+		} else {
+			continue
 		}
-		if !masked {
-			include(&w.Tells, custom...)
+		if w.Kinds |= ShowsCustom; !masked {
+			w.tells(name)
 		}
 	}
 }
 
-// customName returns a setting's name as Reads has it, or nothing for a built-in one.
-func customName(name string) []string {
-	switch {
-	case hasHole(name):
-		return []string{Unknown}
-	case strings.Contains(name, "."):
-		return []string{settings.FoldName(name)}
+// tells notes a setting's name, or the known beginning of a computed one.
+func (s *State) tells(name string) {
+	if start, _, computed := strings.Cut(name, holePrefix); computed {
+		include(&s.Tells, settings.FoldName(start)+holePrefix)
+	} else if strings.Contains(name, ".") {
+		include(&s.Tells, settings.FoldName(name))
 	}
-	return nil
 }
 
 // isMasked reports whether a call is the first of two arguments of NULLIF or COALESCE, and the second is empty. The cursor is at its bracket.

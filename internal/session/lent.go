@@ -116,7 +116,7 @@ func (s *session) vetLent() error {
 // askBesideLent is a catalog.Ask for a client whose login the server refuses. That may have no other backend, so the node's own role then reads.
 func (s *session) askBesideLent(sql string, args ...string) (rows [][]string, err error) {
 	if ready, _ := s.m.pool.Aside(s.client.Login); !ready {
-		ctx, cancel := context.WithTimeout(s.ctx, asideTimeout)
+		ctx, cancel := context.WithTimeout(s.signals.Context(), s.m.pool.Patience(pool.Lookup))
 		defer cancel()
 		err = s.m.pool.WithOwnIn(ctx, s.client.Login.Database, func(ctx context.Context, conn *backend.Conn) (err error) {
 			if !conn.Defaults.SameDatabase(s.client.Login.Defaults) { // the node has left one that is being dropped or renamed

@@ -15,17 +15,19 @@ func TestGainedSettingIsNeverReadAsEmpty(t *testing.T) {
 		schema = `CREATE TABLE names AS SELECT 'app.tenant' AS name; CREATE TABLE notes (tenant text DEFAULT nullif(` + read + `, ''));
 CREATE VIEW bare AS SELECT ` + read + `; CREATE VIEW masked AS SELECT coalesce(` + read + `, ''); CREATE VIEW other AS SELECT coalesce(` + read + `, 'none');
 CREATE FUNCTION named(name text) RETURNS text STABLE LANGUAGE plpgsql AS $$BEGIN RETURN current_setting(name, true); END$$;
+CREATE FUNCTION claim(name text) RETURNS text STABLE LANGUAGE sql AS $$SELECT current_setting('request.' || name, true)$$;
+CREATE FUNCTION of_app(name text) RETURNS text STABLE LANGUAGE sql AS $$SELECT current_setting('APP.' || name, true)$$;
 CREATE FUNCTION tenant() RETURNS text STABLE LANGUAGE sql AS $$SELECT NULLIF(pg_catalog.` + read + `, ''::text)$$;
 GRANT ALL ON ALL TABLES IN SCHEMA public TO app`
 	)
 	tell := []string{
-		"SELECT " + read, "SELECT current_setting('App.Tenant')", "SHOW app.tenant", "SELECT * FROM bare", "SELECT * FROM other", "SELECT named(name) FROM names",
+		"SELECT " + read, "SELECT current_setting('App.Tenant')", "SHOW app.tenant", "SELECT * FROM bare", "SELECT * FROM other", "SELECT named(name) FROM names", "SELECT of_app(substr(name, 5)) FROM names",
 		"SELECT nullif(current_setting('app.tenant'), '')", "SELECT nullif(" + read + " || 'x', '')", "SELECT nullif(" + read + ", '' || 'x')", "SELECT nullif('', " + read + ")",
 		"SELECT coalesce(" + read + ", 'none')", "SELECT nullif(" + read + ", ''), " + read, "INSERT INTO notes VALUES (" + read + ") RETURNING *",
 	}
 	blind := []string{
 		"SELECT nullif(" + read + ", '')", "SELECT coalesce(" + read + ", '')", "SELECT * FROM masked", "SELECT tenant()", "INSERT INTO notes DEFAULT VALUES RETURNING *",
-		"SELECT current_setting('app.other', true)", "SHOW work_mem", "SELECT current_setting(name) FROM pg_settings WHERE name = 'work_mem'",
+		"SELECT claim(name) FROM names", "SELECT current_setting('app.other', true)", "SHOW work_mem", "SELECT current_setting(name) FROM pg_settings WHERE name = 'work_mem'",
 	}
 	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
 		s := stageWith(t, pg, schema, allRide)

@@ -25,7 +25,7 @@ func (l *Ledger) planScarce(r *Request, caps caps, free bool, now time.Time) mov
 	}
 	// On a busy node a witness is often the only idle backend, though another will be in a moment.
 	fits := func(s *Slot) bool {
-		return caps.frees(s) && (r.mayConvert(s) || l.mayLose(r, s)) && (waited > stuckAfter || !s.witnesses() || !l.fewGuard()) && !q.leaves(s)
+		return caps.frees(s) && (r.mayConvert(s) || l.mayLose(r, s) && !s.isKeptToLend(now)) && (waited > stuckAfter || !s.witnesses() || !l.fewGuard()) && !q.leaves(s)
 	}
 	noOther := waited > stuckAfter && !slices.ContainsFunc(l.slots, func(s *Slot) bool { return s.state == Idle && fits(s) && !l.keepsForFlushes(s, q, now) })
 	hasHadTurn := l.hasHadTurn(r, now)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
@@ -31,6 +32,33 @@ func TestSessionsTakeTurnsWithoutTheFlushBackend(t *testing.T) {
 	for _, waited := range []time.Duration{0, stuckAfter + growAfter} {
 		if _, m := c.next(session.since.Add(waited)); m.victim != session {
 			t.Errorf("after %v the victim is %+v", waited, m.victim)
+		}
+	}
+}
+
+func TestTurnsLeaveAPasswordOneBackendToLend(t *testing.T) {
+	for _, secret := range []bool{false, true} {
+		c := newScene(12)
+		g := c.queue("shop", "web", Session).group
+		*clientsOf(g) = clients{count: 20, startups: 20, secret: secret}
+		tenant := func(n int) *queue {
+			path, _ := settings.ReadStartup(map[string]string{"search_path": strconv.Itoa(n)})
+			return g.queue(use{class: Session, kind: backend.General, startup: path})
+		}
+		plain := c.idles(c.queue("shop", "web", Session), start)
+		first := c.idles(tenant(0), start.Add(time.Millisecond))
+		for n := len(c.slots); n < 12; n++ {
+			c.idles(tenant(n), first.since.Add(time.Millisecond))
+		}
+		c.asks(tenant(12), start)
+		if _, m := c.next(start.Add(time.Second)); m.victim != map[bool]*Slot{false: plain, true: first}[secret] {
+			t.Errorf("with a secret (%t), the victim is %+v", secret, m.victim)
+		}
+		for _, s := range c.slots[1:] {
+			s.state = Leased
+		}
+		if kept := plain.isKeptToLend; kept(start.Add(time.Second)) != secret || kept(start.Add(time.Minute)) {
+			t.Errorf("with a secret (%t), it is not kept just while the others come free", secret)
 		}
 	}
 }

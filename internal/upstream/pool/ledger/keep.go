@@ -89,6 +89,20 @@ func (s *Slot) witnesses() bool {
 	return fit(s) && !s.group.Has(func(other *Slot) bool { return fit(other) && other.opened.Before(s.opened) }) && s.group.clients.AtRisk()
 }
 
+// isKeptToLend reports whether s is the last backend that its login's clients could borrow once their password has changed, and no turn needs it:
+// the login has several others, and those come free.
+func (s *Slot) isKeptToLend(now time.Time) bool {
+	const leastOthers, stuckFor = 3, 2 * time.Second
+	g := s.group
+	if s.startup != (settings.Startup{}) || len(g.slots) <= leastOthers || !g.clients.HasSecret() || g.clients.Startups() < 2 || g.Limited() {
+		return false
+	}
+	comesFree := func(other *Slot) bool {
+		return other != s && other.Works() && (other.state == Idle || other.LogsIn() || now.Sub(other.since) < stuckFor)
+	}
+	return s.wanted() && s.IsLast() && g.Has(comesFree)
+}
+
 // leaves reports whether a pin must do without s, the last backend of its login's other clients. Once the server refuses
 // the login, somebody will be ended, and that should be the fewest.
 func (q *queue) leaves(s *Slot) bool {

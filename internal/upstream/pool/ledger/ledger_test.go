@@ -19,6 +19,7 @@ type clients struct {
 	count, startups int
 	roleLimit       int
 	atRisk, held    bool
+	secret          bool
 	asked           int // whether they are at risk
 }
 
@@ -28,7 +29,7 @@ func (c *clients) Startups() int                          { return c.startups }
 func (c *clients) Have(*backend.Defaults) bool            { return c.count > 0 }
 func (*clients) Defaults() *backend.Defaults              { return nil }
 func (c *clients) ConnectionLimits() (role, database int) { return c.roleLimit, 0 }
-func (c *clients) HasSecret() bool                        { return false }
+func (c *clients) HasSecret() bool                        { return c.secret }
 func (c *clients) Checked() bool                          { return false }
 func (c *clients) AtRisk() bool                           { c.asked++; return c.atRisk }
 func (c *clients) MayNeedOne(time.Time) bool              { return false }
