@@ -14,15 +14,13 @@ import (
 //	NULLIF(current_setting(name, true), '')
 //	COALESCE(current_setting(name, true), '')
 
-// MayTell reports whether the statement may tell that a custom setting is empty, and not missing. A name that is computed beside
-// pg_settings is taken for one of those, which has no custom ones. Code that cannot be read counts only in a write.
+// MayTell reports whether the statement may tell that a custom setting is empty, and not missing. Code that cannot be read counts only in a write.
 func (v *Verdict) MayTell(name string) bool {
-	writes := v.Kinds.Has(Writes)
 	fits := func(told string) bool {
 		start, _, computed := strings.Cut(told, holePrefix)
-		return told == name || computed && strings.HasPrefix(name, start) && (writes || !v.Kinds.Has(ShowsOrigins))
+		return told == name || computed && strings.HasPrefix(name, start)
 	}
-	return writes && v.Kinds.Has(Unseen) || v.Kinds&unseenWork == unseenWork || slices.ContainsFunc(v.Tells, fits)
+	return v.Kinds.Has(Writes) && v.Kinds.Has(Unseen) || v.Kinds&unseenWork == unseenWork || slices.ContainsFunc(v.Tells, fits)
 }
 
 // readSetting follows a call of current_setting.

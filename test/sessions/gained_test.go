@@ -21,13 +21,14 @@ CREATE FUNCTION tenant() RETURNS text STABLE LANGUAGE sql AS $$SELECT NULLIF(pg_
 GRANT ALL ON ALL TABLES IN SCHEMA public TO app`
 	)
 	tell := []string{
-		"SELECT " + read, "SELECT current_setting('App.Tenant')", "SHOW app.tenant", "SELECT * FROM bare", "SELECT * FROM other", "SELECT named(name) FROM names", "SELECT of_app(substr(name, 5)) FROM names",
+		"SELECT " + read, "SELECT current_setting('App.Tenant')", "SHOW app.tenant", "SELECT * FROM bare", "SELECT * FROM other",
+		"SELECT current_setting(n.name, true) FROM names n, pg_settings LIMIT 1", "SELECT named(name) FROM names", "SELECT of_app(substr(name, 5)) FROM names",
 		"SELECT nullif(current_setting('app.tenant'), '')", "SELECT nullif(" + read + " || 'x', '')", "SELECT nullif(" + read + ", '' || 'x')", "SELECT nullif('', " + read + ")",
 		"SELECT coalesce(" + read + ", 'none')", "SELECT nullif(" + read + ", ''), " + read, "INSERT INTO notes VALUES (" + read + ") RETURNING *",
 	}
 	blind := []string{
 		"SELECT nullif(" + read + ", '')", "SELECT coalesce(" + read + ", '')", "SELECT * FROM masked", "SELECT tenant()", "INSERT INTO notes DEFAULT VALUES RETURNING *",
-		"SELECT claim(name) FROM names", "SELECT current_setting('app.other', true)", "SHOW work_mem", "SELECT current_setting(name) FROM pg_settings WHERE name = 'work_mem'",
+		"SELECT claim(name) FROM names", "SELECT current_setting('app.other', true)", "SHOW work_mem", "SELECT setting FROM pg_settings WHERE name = 'work_mem'",
 	}
 	harness.EachUndisturbed(t, func(t *testing.T, pg *harness.Postgres) {
 		s := stageWith(t, pg, schema, allRide)

@@ -5,15 +5,14 @@ Control: the role is left alone.
 Found by a model testing changes to the pool.
 """
 
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+
 from rig import CONTROL, expect, main
 
-TENANTS, BUDGET = int(os.environ.get("TENANTS", 40)), os.environ.get("BUDGET", "12")  # also seen with 150 and the default
-READ = os.environ.get("READ", "SELECT n FROM t")
+TENANTS, BUDGET, READ = 40, 12, "SELECT n FROM t"
 
 
 def play(server, node, role):
