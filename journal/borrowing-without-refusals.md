@@ -36,4 +36,6 @@ Writes that do not merge, and reads that do not ride, now cost what transactions
 
 98 to 100% of the inserts merged in all of them. We take the logins of the last row for reads that outlasted a convoy's limits on that machine; that was not traced.
 
+In the fault campaign, with unlike clients on 24 backends under DDL, reloads and terminations, this 40001 came 20 times before and never after. That is one run of 100 s each. Both were starved of CPU, and refused about 90 inserts after 30 s.
+
 **A wrong guess:** our first form kept the convoys' rule that a text rides only once it has come twice. Each tenant has its own lane, so each of its texts cost a login first: 300 to 360 in that load.

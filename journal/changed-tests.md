@@ -643,3 +643,13 @@ One showed a false error that it had always excused: [a function's `EXECUTE` bet
 | `error-node-takes-its-own-stop-for-an-outage-of-the-primary` | Four nodes are stopped once, each behind an answer that is on its way. One used to be stopped three times, in 45 s |
 | `error-pause-all-nodes-fails-behind-a-new-dump-after-a-clean-upgrade`, `tool-explain-says-merged-for-reads-that-never-merge` | Stricter: a transaction is open across the upgrade, and a role lacks the right |
 | Those of `explain`, the URL, the unlogged table, and the refused node that can get no backend | They no longer run under the default limits, and were right under those once |
+
+## When only merged statements came to borrow
+
+These have had no second reader yet.
+
+- The tests of borrowed leases in `lent_test.go` now have the server refuse the tenants' logins first, since [only then](borrowing-without-refusals.md) does a statement that passes through borrow. Tenants whose logins work may get no error at all, where 40001 was allowed.
+- `TestLendingWaitsUntilFunctionsAreLeftAlone`, and the half of `TestLineKeepsItsOrder` that diverted requests, went with their mechanisms.
+- `wrong-read-gets-an-empty-text-for-a-setting-that-the-role-has-gained` accepts 55000 for a bare read. Its old check is the open `error-read-of-a-setting-that-the-role-has-gained-is-refused`.
+- `error-temporary-tables-elsewhere-get-an-unset-setting-refused` has one client in place of a crowd, and shows the bug each time. The crowd still [met it once in six runs](bugs/error-temporary-tables-elsewhere-get-an-unset-setting-refused.md), and has no case now.
+- `hang-role-with-nested-loops-off-waits-seconds-for-each-new-backend` fails for any compiled query, and no longer compares times.

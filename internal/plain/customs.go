@@ -34,11 +34,12 @@ func (w *walk) readSetting(args []argument) {
 		masked = missingOK == "true"
 	}
 	for _, name := range names {
-		if hasHole(name) {
+		switch {
+		case hasHole(name):
 			include(&w.Reads, Unknown)
-		} else if strings.Contains(name, ".") {
+		case strings.Contains(name, "."):
 			include(&w.Reads, settings.FoldName(name))
-		} else {
+		default:
 			continue
 		}
 		if w.Kinds |= ShowsCustom; !masked {
