@@ -34,7 +34,7 @@ A sign-up still costs everyone something. The server ends all plans for a new sc
 
 ## What is missed
 
-**The first ten seconds are slower than passing through.** A tenant's study costs the server about 17 ms there, and rows wait for it.
+**The first ten seconds are slower than passing through.** A tenant's study costs the server about 17 ms there, and rows wait for it. `hang-cold-node-is-slower-than-passing-through-for-tenants-with-triggers` shows that: 210 rows in 3 s against 1,401, on four saturated cores.
 
 | Tried | Result |
 |---|---|

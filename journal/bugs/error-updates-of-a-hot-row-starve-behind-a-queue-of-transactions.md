@@ -19,6 +19,6 @@ Its batch mates with that key go with it. At first they went by the retries, and
 
 **Cost.** A cancel or a timeout of such a row can come 4 s late.
 
-**Left.** A queue of over 4 s, or from PostgreSQL 17 on of over a quarter of `flush-silence`, still lets only two rows of a node through in a round. One bad row costs its batch that round.
+**Left.** A queue of over 4 s, or from PostgreSQL 17 on of over a quarter of `flush-silence`, still lets only two rows of a node through in a round. That has no case: behind two transactions of 4.5 s each, 21 direct updates timed out too, and 26 through a node. One bad row costs its batch that round.
 
 **Test.** `TestRowsOfAHotKeyGetThroughItsQueue`, under a fake clock. The case compares times, so it is among the timed ones.

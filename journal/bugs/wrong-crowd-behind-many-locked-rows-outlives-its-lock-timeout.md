@@ -13,6 +13,6 @@ Case: wrong-crowd-behind-many-locked-rows-outlives-its-lock-timeout
 
 **Cost.** One query for each failed try of a row whose client has a `lock_timeout`, and which has found no backend.
 
-**Left.** There is no witness for an uncommitted key, a row that the role may not read or that is under row security, or a server whose language does not use `"` in that context.
+**Left.** There is no witness for an uncommitted key, a row that the role may not read or that is under row security, or a server whose language does not use `"` in that context. `wrong-row-without-a-backend-outlives-its-lock-timeout-behind-a-new-key` shows the first.
 
 **Test.** Two plays of `TestCrowdKeepsItsTimeouts`. The case has a lock of fixed length, so it is among the timed ones.
