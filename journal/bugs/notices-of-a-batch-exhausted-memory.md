@@ -15,3 +15,5 @@ Case: `crash-notices-of-merged-updates-exhaust-memory`. Found by a model testing
 **What remains.** That goes by a form's last row. Nothing bounds the notices of its first batch, or of the first after they have grown.
 
 **Tests.** `TestBatchIsCutByItsNotices` and `TestRowsWithHugeNoticesRunAlone`.
+
+Tried since: 100 rows whose notices grew from 1 byte to 4 MB arrived together. All were answered, and the node peaked at about 100 MB.
