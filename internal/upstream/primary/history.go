@@ -177,6 +177,10 @@ func (u *Upstream) resume(p *Progress, seen Sighting, next answer) (rewound bool
 	}
 	h.received = nil
 	h.beginAt(next.Resumed.LSN)
+	if m := next.seals.opening; m.snapshot != "" {
+		m.before = h.latest().before
+		h.pass(m)
+	}
 	return rewound
 }
 

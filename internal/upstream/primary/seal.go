@@ -149,6 +149,8 @@ type seals struct {
 	scans    scanSeal
 	commits  []commitSeal
 	snapshot string // one of the primary's, of which it has every commit, though not the whole log
+
+	opening milestone // its own log and snapshot. Clients may commit ahead of its first check, and endedSQL needs one from before that
 }
 
 // endedSQL says whether each transaction that has ended between two snapshots has committed before the server's start.
@@ -159,6 +161,8 @@ LATERAL (SELECT pg_snapshot_xip(earlier) UNION ALL
 	SELECT generate_series(pg_snapshot_xmax(earlier)::text::int8, pg_snapshot_xmax(later)::text::int8 - 1)::text::xid8) AS ids (x)
 WHERE pg_visible_in_snapshot(x, later) AND CASE WHEN pg_visible_in_snapshot(x, pg_current_snapshot())
 	THEN pg_xact_status(x) = 'committed' AND pg_xact_commit_timestamp(x::xid) < pg_postmaster_start_time() END IS NOT TRUE)`
+
+const openingSQL = "SELECT " + backend.LogEndSQL + " OPERATOR(pg_catalog.-) '0/0', s FROM pg_catalog.pg_current_snapshot() s"
 
 // lastSeals returns those of the latest milestones that differ in that.
 func lastSeals(milestones []milestone) (seals []commitSeal) {
@@ -173,6 +177,9 @@ func lastSeals(milestones []milestone) (seals []commitSeal) {
 // readSeals takes the primary's milestones, and where the server's recovery has ended.
 func (q *questions) readSeals(milestones []milestone, resumed uint64) (s seals) {
 	s.scans, s.read = parseScans(q.ask(scansSQL, len(s.scans)))
+	if row := q.ask(openingSQL, 2); row != nil {
+		s.opening = milestone{lsn: q.number(row[0]), snapshot: row[1]}
+	}
 	for _, seal := range lastSeals(milestones) {
 		if seal == (commitSeal{}) {
 			continue
