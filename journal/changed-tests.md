@@ -653,3 +653,25 @@ These have had no second reader yet.
 - `wrong-read-gets-an-empty-text-for-a-setting-that-the-role-has-gained` accepts 55000 for a bare read. Its old check is the open `error-read-of-a-setting-that-the-role-has-gained-is-refused`.
 - `error-temporary-tables-elsewhere-get-an-unset-setting-refused` has one client in place of a crowd, and shows the bug each time. The crowd still [met it once in six runs](bugs/error-temporary-tables-elsewhere-get-an-unset-setting-refused.md), and has no case now.
 - `hang-role-with-nested-loops-off-waits-seconds-for-each-new-backend` fails for any compiled query, and no longer compares times.
+## Older weaknesses, read again
+
+| Weakness | Now |
+|---|---|
+| `TestBudgetShrinksWhileTheServerIsFull` passed if every login under load got 53300 | One must succeed while the server is full. The first did in 38 runs of 38 |
+| Tests ran only with raised limits, and campaigns only with `track_commit_timestamp` | CI has runs with the users' limits, and a campaign draws that setting |
+| The flood's quiet queue has 200 rows/s, not 500 | **Not restored.** At 500 its p99 in the model is 10.1 ms, against 1.45 alone. That is a price in speed, within the 10 ms that a row may wait for company, and no answer depends on it |
+| The judge of the Patroni test | Sound on 57P01. **It excuses 08006 and 08007 at any time after the fault,** also for a request that was sent long after the promotion. Not changed, since we did not run it |
+| Failover tests have `USE` or `upstream-fenced`; six cases vouch for `pg_backend_pid` | The old tests asked a node to guess, and to share a backend whose ID a client knows. Each still forbids the wrong host, or the wrong process. Judged from [their list](reading-the-owners.md), not case by case |
+| Plays end at a 55000 of `lastval()`; a merging test gets five plays; the reloaded zone may take 60 s | Left. The first needs unreadable code ahead of it. The others only forgive slowness, and a wrong answer fails at once |
+| CI runs none of the timed cases | Left, and they are now 57 |
+
+## A second reading of the changes after 6f0bb9be
+
+By a model that wrote none of them, up to 3283dc65. It read the changes to Go tests that existed, and ran none of the old ones.
+
+| Change | Verdict |
+|---|---|
+| `TestLargeCatalog` | **Weaker about cost,** for a computed name only. The old bound held only since the node looked at 64 sequences, and refused a valid `currval()` past them. The answers are the same |
+| `TestSuccessorIsTakenIfAndOnlyIfItHasTheCommits` | Stricter about losses, and no longer takes its limit from the node. It allows one more refusal, beside a silent standby |
+| `TestLendingWaitsUntilFunctionsAreLeftAlone` is gone, and the line's test diverts nothing | Their mechanisms are gone |
+| `TestScripts` demands no merging under the users' limits | That run is new, and compares every answer. The usual one is unchanged |

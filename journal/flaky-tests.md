@@ -80,3 +80,13 @@ A mark now also ends after 64 sequences. With that longer life, eight runs of ei
 
 `TestCancelsAroundCommit` once waited 60 s for that. The test was right: [each cancel cost the node a new backend](bugs/error-cancels-during-a-backends-set-up-fail-every-request.md).
 It mostly passed since the node answers the `ROLLBACK` of a failed block itself. Only one behind a cancelled `COMMIT` needs a backend. That this was the failed run's state is inferred.
+
+## Three old failures with no cause
+
+We repeated each on two cores, at the lowest priority beside a full CI, and again while its processes were stopped at random.
+
+| Test | Runs | Outcome |
+|---|---|---|
+| `TestPrimaryRestart` | 3 of 60 failed, with no stops | [A fault of the node's](bugs/error-crash-ends-idle-clients-that-wrote-ahead-of-the-first-check.md). The first failure's output was not kept, so it may have been another |
+| `TestSlowRowsAreNotSentAgainAndAgain` | 0 of 14 | Still not explained |
+| `TestUpsertsOfAKeySeeEachOthersTimesAsOlder` | 0 of 250 | Still not explained. It now counts each run too, so a next failure will tell a lost update from two equal times |
