@@ -87,6 +87,6 @@ We repeated each on two cores, at the lowest priority beside a full CI, and agai
 
 | Test | Runs | Outcome |
 |---|---|---|
-| `TestPrimaryRestart` | 3 of 60 failed, with no stops | [A fault of the node's](bugs/error-crash-ends-idle-clients-that-wrote-ahead-of-the-first-check.md). The first failure's output was not kept, so it may have been another |
+| `TestPrimaryRestart` | 3 of 60 failed; none of 8 with stops, or of 96 on four cores | [A fault of the node's](bugs/error-crash-ends-idle-clients-that-wrote-ahead-of-the-first-check.md). The first failure's output was not kept, so it may have been another |
 | `TestSlowRowsAreNotSentAgainAndAgain` | 0 of 14 | Still not explained |
 | `TestUpsertsOfAKeySeeEachOthersTimesAsOlder` | 0 of 250 | Still not explained. It now counts each run too, so a next failure will tell a lost update from two equal times |
