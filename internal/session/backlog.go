@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/session/farewell"
-	"github.com/pgcarpool/pgcarpool/internal/session/output"
 )
 
 // A client that stops reading may block its own goroutine for ever, but not a backend that others need. A write cannot be
@@ -39,13 +38,11 @@ func (s *session) maySpill() bool {
 
 // mayBlockBackend counts the bytes of a write, and reports whether that may block while a backend could come free.
 func (s *session) mayBlockBackend(n int) bool {
-	const keepsUp = output.Chunk / 4
-	if s.unread += n; s.unread <= keepsUp || !s.maySpill() {
+	if s.sendRoom -= n; s.sendRoom >= 0 || !s.maySpill() {
 		return false
 	}
-	before := s.socket.Queued()
-	s.unread = before + n
-	return before > keepsUp || n > 2*output.Chunk
+	s.sendRoom = s.socket.SendRoom() - n
+	return s.sendRoom < 0
 }
 
 // awaitBacklog waits for its end, if there is one. It leaves that running once goesOn, which may be nil, returns true.

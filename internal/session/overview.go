@@ -70,7 +70,7 @@ func (m *Manager) sweep() {
 	var slow []*session
 	m.mu.Lock()
 	for _, s := range m.sessions {
-		if s.stall.Lasted(time.Now(), s.socket.Undelivered) > m.cfg.ClientStallTimeout {
+		if s.stall.Lasted(time.Now(), s.socket.Queued) > m.cfg.ClientStallTimeout {
 			s.client.Raw.SetWriteDeadline(past())
 		}
 		if s.status.Sweep() {

@@ -36,6 +36,14 @@ func Undelivered(fd int) int {
 	return bytes
 }
 
+// SendRoom returns how much of a socket's send buffer is free, if the kernel says.
+func SendRoom(fd int) (bytes int, known bool) {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return int(info[unix.SK_MEMINFO_SNDBUF]) - int(max(info[unix.SK_MEMINFO_WMEM_ALLOC], info[unix.SK_MEMINFO_WMEM_QUEUED])), errno == 0
+}
+
 // DelayAcks has a TCP socket's acknowledgments wait for its replies again. Linux stops that once a reply has come too late for one.
 func DelayAcks(fd int) {
 	var off int32

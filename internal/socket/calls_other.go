@@ -28,6 +28,9 @@ func Send(fd int, p []byte) int {
 // Undelivered returns zero, since the kernel does not say.
 func Undelivered(int) int { return 0 }
 
+// SendRoom reports that the kernel does not say.
+func SendRoom(int) (bytes int, known bool) { return 0, false }
+
 // DelayAcks does nothing, since the kernel has no such switch.
 func DelayAcks(int) {}
 

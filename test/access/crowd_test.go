@@ -67,6 +67,20 @@ func TestClientsThatStopReadingGiveTheirBackendsUpAndLoseNothing(t *testing.T) {
 	}
 }
 
+func TestClientThatNeverReadsItsBacklogIsDisconnected(t *testing.T) {
+	s := oneSite(t, wide)
+	proxy := harness.StartProxy(t, s.URL, append(patient, "--max-backends", "4", "--client-stall-timeout", "5s")...)
+	proxied := s.admin.Via(proxy.Addr)
+	stalled, others := proxied.Dial(t), dialMany(t, proxied, 2)
+	harness.Must(t, stalled.Send(harness.Query("TABLE wide")))
+	stalled.Next() // so it has a backend
+	for _, c := range others {
+		c.MustQuery(t, "BEGIN; TABLE t")
+	}
+	proxy.AwaitLog(t, "does not read")
+	expect(t, "the client is cut off", stalled.Receive().Broken(), true)
+}
+
 // The server's idle_in_transaction_session_timeout would count from the statement's end.
 func TestSlowReaderInABlockIsNotMadeIdle(t *testing.T) {
 	s := oneSite(t, wide)

@@ -150,6 +150,19 @@ func (c *Conn) Queued() (bytes int) {
 	return bytes
 }
 
+// SendRoom returns about how many bytes can be written without a wait. Where the kernel does not say, that is a small reply.
+func (c *Conn) SendRoom() int {
+	const smallReply = 8 << 10
+	room := smallReply
+	_ = c.control(func(fd int) error { // a write to a closed socket does not wait
+		if free, known := socket.SendRoom(fd); known {
+			room = free / 2 // the kernel counts its overhead too
+		}
+		return nil
+	})
+	return room
+}
+
 // Gone reports whether either side has closed the connection.
 func (c *Conn) Gone() bool {
 	ready := 0

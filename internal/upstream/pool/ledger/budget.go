@@ -76,7 +76,7 @@ func (b *budget) lendsFlushPlace() bool {
 	if b.forFlushes() <= 1 {
 		return b.forBarrier() > 0 && b.leased[Barrier] == 0 && b.free() >= 0
 	}
-	return b.apart+max(1, b.leased[Flush]) < b.forFlushes() && b.free() >= 0
+	return b.apart < b.forFlushes()/2 && b.flushes() < b.forFlushes() && b.free() >= 0
 }
 
 // spare returns how many places are kept for logins without a lease. The last of several is for a database without one.
