@@ -646,7 +646,7 @@ One showed a false error that it had always excused: [a function's `EXECUTE` bet
 
 ## When only merged statements came to borrow
 
-These have had no second reader yet.
+[A second reading](#a-second-reading-of-the-changes-after-6f0bb9be) is below.
 
 - The tests of borrowed leases in `lent_test.go` now have the server refuse the tenants' logins first, since [only then](borrowing-without-refusals.md) does a statement that passes through borrow. Tenants whose logins work may get no error at all, where 40001 was allowed.
 - `TestLendingWaitsUntilFunctionsAreLeftAlone`, and the half of `TestLineKeepsItsOrder` that diverted requests, went with their mechanisms.
@@ -667,7 +667,7 @@ These have had no second reader yet.
 
 ## A second reading of the changes after 6f0bb9be
 
-By a model that wrote none of them, up to 3283dc65. It read the changes to Go tests that existed, and ran none of the old ones.
+By a model that wrote none of them, up to ef43f4bf. It read the changes to Go tests that existed, and the cases that are named here. It ran none of the old ones.
 
 | Change | Verdict |
 |---|---|
@@ -675,3 +675,7 @@ By a model that wrote none of them, up to 3283dc65. It read the changes to Go te
 | `TestSuccessorIsTakenIfAndOnlyIfItHasTheCommits` | Stricter about losses, and no longer takes its limit from the node. It allows one more refusal, beside a silent standby |
 | `TestLendingWaitsUntilFunctionsAreLeftAlone` is gone, and the line's test diverts nothing | Their mechanisms are gone |
 | `TestScripts` demands no merging under the users' limits | That run is new, and compares every answer. The usual one is unchanged |
+| `wrong-read-gets-an-empty-text-for-a-setting-that-the-role-has-gained` accepts 55000 | **Weaker,** but an open case keeps the old demand, and a read through `nullif` must succeed |
+| `error-temporary-tables-elsewhere-get-an-unset-setting-refused` has one client | **Narrower.** What the crowd met is a known issue with no expected failure |
+| The cases of nested loops, a changed URL and the node's own stop | As strict. The first counts the cause in place of timing it. The second no longer upgrades from 0.4.0 |
+| `TestGainedSettingIsNeverReadAsEmpty` | Stricter about silent answers. **A computed read beside `pg_settings` may now be refused,** where it had to succeed |
