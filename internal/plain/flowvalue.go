@@ -286,15 +286,21 @@ func (f *flow) name(c *cursor) origins {
 	case len(parts) == 1 && (sqltext.IsReserved(start.word()) || start.is("interval") || c.is("=>", ":=") || c.tok.Kind == sqltext.String):
 		return nil
 	case len(parts) == 2 && parts[0] == f.body.name && f.body.arguments[name], len(parts) == 1 && f.body.arguments[name] && f.body.shadows:
-		return origins{{spring: argumentOf(f.body.name, name)}}
-	case f.body.arguments[parts[0]]:
-		return origins{{spring: argumentOf(f.body.name, parts[0])}, {spring: spring{aName, name}}}
-	case name == star && f.wholeOf(parts[0]) != nil, len(parts) == 1 && f.defined[fieldsOf(name)] != nil:
-		return append(f.wholeOf(parts[0]), strand{spring: spring{aName, name}})
-	case len(parts) > 1:
-		return f.fieldOf(parts[0], name)
+		return f.withFields(name, origins{{spring: argumentOf(f.body.name, name)}})
+	case len(parts) == 1 && !f.body.arguments[name]:
+		return f.withFields(name, from(aName, name))
+	case len(parts) == 1, name == star:
+		return f.withFields(parts[0], f.fieldOf(parts[0], name))
 	}
-	return from(aName, name)
+	return f.fieldOf(parts[0], name)
+}
+
+// withFields adds to a variable's own value what code has given to its fields.
+func (f *flow) withFields(variable string, o origins) origins {
+	if f.filled[variable] != nil {
+		o = append(o, strand{spring: fieldsOf(variable)})
+	}
+	return o
 }
 
 // fieldsOf stands for all that code gives to single fields of a variable.
@@ -312,7 +318,9 @@ func (f *flow) wholeOf(variable string) (o origins) {
 
 // fieldOf returns a column of some table, or a field of a variable, which may have been given a whole row.
 func (f *flow) fieldOf(owner, name string) origins {
-	if f.defined[spring{aName, owner}] == nil {
+	if f.body.arguments[owner] {
+		return origins{{spring: argumentOf(f.body.name, owner)}, {spring: spring{aName, name}}}
+	} else if f.defined[spring{aName, owner}] == nil {
 		return from(aName, name)
 	}
 	return slices.Concat(from(aName, name), from(aName, owner))

@@ -42,7 +42,9 @@ func (f *flow) insert(c *cursor, w *storing) {
 			give(c.takeList())
 		}
 		w.whole = c.done() || c.is("on", "returning")
-	case c.is("select") && !isUnion(*c) && !slices.ContainsFunc(values, func(v cursor) bool { return v.is("*") || v.has(".", "*") }):
+	case c.is("select") && !isUnion(*c) && !slices.ContainsFunc(values, func(v cursor) bool {
+		return v.is("*") || v.has(".", "*") && (!isSpread(v) || !v.is("new") && f.rowTypes[wordAt(&v)] == nil)
+	}):
 		*c = list
 		give(values)
 	case !c.is("default"):
@@ -119,7 +121,7 @@ func (f *flow) update(c *cursor, w *storing) {
 				w.updated[name] = append(w.updated[name], value)
 				keeps := value.has(spring{aName, name}) && !item.hasAny("case")
 				switch counts := keeps && item.has("+") || item.hasAny("+", "-") && f.mayCount(w, name, value) && isSumWith(item, name, 0); {
-				case counts && !value.has(spring{kind: theClock}):
+				case counts && !value.has(spring{kind: theClock}) && !onlyFills(item, name):
 					w.adds = true
 				case !keeps || !item.is("greatest", "least") && !item.has("||"):
 					w.replaced = append(w.replaced, name)
@@ -128,6 +130,15 @@ func (f *flow) update(c *cursor, w *storing) {
 		}
 	}
 	w.tested = w.inserted != nil && c.is("where")
+}
+
+// onlyFills reports whether a value is coalesce(column, ..), which drops what is new.
+func onlyFills(c cursor, column string) bool {
+	if !c.take("coalesce") {
+		return false
+	}
+	items := c.takeList()
+	return c.done() && len(items) > 0 && nameAlone(items[0]) == column
 }
 
 // mayCount reports whether a column is known to be a number, and nothing that is stored chooses its value.

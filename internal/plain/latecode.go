@@ -30,7 +30,7 @@ type lateJudge struct {
 }
 
 func newLateJudge(v *Verdict, closed bool) *lateJudge {
-	j := &lateJudge{verdict: v, closed: closed, flow: flow{defined: map[spring]origins{}, named: wordSet{}, called: wordSet{}, into: wordSet{}, rowTypes: map[string][]column{}, unpacked: map[string]origins{}, rounded: wordSet{}, listed: setOf(star), deleted: wordSet{}, own: wordSet{}}}
+	j := &lateJudge{verdict: v, closed: closed, flow: flow{defined: map[spring]origins{}, named: wordSet{}, called: wordSet{}, into: wordSet{}, filled: map[string][]string{}, rowTypes: map[string][]column{}, unpacked: map[string]origins{}, rounded: wordSet{}, listed: setOf(star), deleted: wordSet{}, own: wordSet{}}}
 	for _, o := range v.objects {
 		if len(o.relations) > 0 && !slices.ContainsFunc(j.tables, func(other *object) bool { return slices.Equal(other.relations, o.relations) }) {
 			j.tables = append(j.tables, o)
@@ -55,6 +55,15 @@ func (j *lateJudge) columnsNamed(name string) (columns []column) {
 		}
 	}
 	return columns
+}
+
+func (j *lateJudge) columnsOfType(oid uint32) []column {
+	for _, o := range j.tables {
+		if len(o.relations) == 1 && o.relations[0].rowType == oid {
+			return j.columnsNamed(o.relations[0].Name)
+		}
+	}
+	return nil
 }
 
 func (j *lateJudge) risk(d sqltext.Dialect, texts []Text) *Risk {
@@ -182,6 +191,7 @@ func (j *lateJudge) readFunction(f *function) (read bool) {
 		for i, mode := range f.Modes {
 			if mode != "i" && i < len(f.Names) {
 				result = append(result, strand{spring: argumentOf(f.Name, f.Names[i])})
+				result = append(result, j.wholeOf(f.Names[i])...)
 			}
 		}
 	}
@@ -190,13 +200,25 @@ func (j *lateJudge) readFunction(f *function) (read bool) {
 	return read
 }
 
-// readReturnedRows gives NEW whatever a trigger returns in its place.
+// readReturnedRows gives NEW what a trigger returns in its place: a variable's fields by their names, and all else to each column.
 func (j *lateJudge) readReturnedRows(f *function) {
+	isRow := func(s strand) bool { return s.spring == spring{newColumn, star} || s.spring == spring{aName, "old"} }
 	for c := newCursor([]byte(f.Source), standard); f.Result == triggerOID && !c.done(); c.advance() {
-		if rest := *c.next(); c.is("return") {
-			j.define(spring{newColumn, star}, j.value(rest.takeStatement()).without(func(s strand) bool {
-				return s.spring == spring{newColumn, star} || s.spring == spring{aName, "old"}
-			}))
+		rest := *c.next()
+		if !c.is("return") {
+			continue
+		}
+		value := rest.takeStatement()
+		name := nameAlone(value)
+		if call := value; call.takeAny("json_populate_record", "jsonb_populate_record", "populate_record") && call.take("(", "new", ",") { // only NEW's own types round
+			value = call.takeUntil()
+		}
+		if name == "" || j.into[name] {
+			j.define(spring{newColumn, star}, j.value(value).without(isRow))
+		}
+		j.define(spring{newColumn, star}, j.defined[spring{aName, name}].without(isRow))
+		for _, field := range j.filled[name] {
+			j.define(spring{newColumn, field}, j.defined[spring{aName, field}])
 		}
 	}
 }
@@ -222,6 +244,7 @@ func (j *lateJudge) onlyComputes(name string) bool {
 
 // enter notes where a function's arguments come from. Unless its calls are seen, as an operator's are not, they may be anything.
 func (j *lateJudge) enter(f *function) {
+	clear(j.rowTypes)
 	j.body = body{f.Name, wordSet{}, f.Language == "plpgsql" && !strings.Contains(strings.ToLower(f.Source), "use_column")}
 	var defaults []*catalog.Node
 	if root, ok := catalog.ParseTree(f.Defaults); ok && len(root.Items) == 1 {
@@ -249,7 +272,7 @@ func (j *lateJudge) enter(f *function) {
 			inputs++
 		}
 		for _, name := range names {
-			j.body.arguments[name] = true
+			j.body.arguments[name], j.rowTypes[name] = true, j.columnsOfType(f.Types[i])
 			j.define(argumentOf(f.Name, name), append(o, strand{spring: argumentOf(f.Name, lastOf(names))}, strand{spring: spring{anAssigned, name}}))
 		}
 	}

@@ -127,7 +127,7 @@ func (j *lateJudge) follow(r *row, o origins, through taint, seen followed) (all
 				t = spanned
 			}
 		case anAssigned:
-			if t = j.follow(r, slices.Concat(j.defined[spring{aName, s.name}], j.defined[fieldsOf(s.name)]), s.through, seen); j.into[s.name] {
+			if t = j.follow(r, j.defined[spring{aName, s.name}], s.through, seen); j.into[s.name] {
 				t |= j.followLoose(r, s.through, seen)
 			}
 		case anUncalled:

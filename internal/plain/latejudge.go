@@ -284,6 +284,7 @@ func (j *lateJudge) lacksSpan(r *row, parts origins) bool {
 
 // findsByRoundedTime reports whether a condition asks for a column to equal such a time, or to be in its period beside an insert that would be.
 func (j *lateJudge) findsByRoundedTime(c condition) bool {
+	c.origins = j.spelledOut(c.origins, 0)
 	if j.follow(&row{storing: new(storing), layout: new(layout)}, c.origins, 0, followed{direct: true})&cut == 0 {
 		return false
 	}

@@ -8,6 +8,6 @@ Found by a model testing merged writes and the judge of late times.
 
 **Cause.** The judge led from a field to its row only for a plain variable, and took no notice of what a trigger returns.
 
-**Fix.** Arguments have their fields too, and all that a trigger returns but `NEW` and `OLD` may go to any column.
+**Fix.** Arguments have their fields too, and what a trigger returns in the place of `NEW` goes to its columns.
 
 **Test.** The case, and `internal/plain/testdata/late.sql`.
