@@ -679,3 +679,9 @@ By a model that wrote none of them, up to ef43f4bf. It read the changes to Go te
 | `error-temporary-tables-elsewhere-get-an-unset-setting-refused` has one client | **Narrower.** What the crowd met is a known issue with no expected failure |
 | The cases of nested loops, a changed URL and the node's own stop | As strict. The first counts the cause in place of timing it. The second no longer upgrades from 0.4.0 |
 | `TestGainedSettingIsNeverReadAsEmpty` | Stricter about silent answers. **A computed read beside `pg_settings` may now be refused,** where it had to succeed |
+
+## A function that is replaced inside a flush
+
+`TestFunctionReplacedInsideAFlush..` failed once in CI: the new function had run for one row, not two. The test held the first row's key, and took the rows' order for granted.
+But a row counts as parked before it is in its queue, so the next can pass it. With the first two rows swapped, the old test fails in the same words. It did not fail in 150 runs on two cores, so that cause is inferred.
+Now all three keys are held, and whichever row is first waits. What is demanded is unchanged.

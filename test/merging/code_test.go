@@ -20,7 +20,7 @@ func replaceInsideAFlush(t *testing.T, body string, check func(t *testing.T, s *
 		row := numbered("INSERT INTO t VALUES ($1)")
 		s.crowd(s.proxied(), 1).warm(row)
 		s.admin("DELETE FROM log")
-		s.admin("BEGIN; INSERT INTO log VALUES (1)")
+		s.admin("BEGIN; INSERT INTO log VALUES (1), (2), (3)") // whichever comes first waits
 		clients := s.gather(s.proxied(), row(1), row(2), row(3))
 		harness.Eventually(t, "the flush to wait", func() bool { return s.flushWaiters() > 0 })
 		s.admin(fmt.Sprintf(function, body) + "DELETE FROM log; COMMIT")
