@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
 // A standby replays a server's log only if that continues its own. So once it has replayed past the end of a crashed primary's recovery,
@@ -67,6 +69,28 @@ func (rs receipts) within(lsn uint64, born time.Time) (_ receipt, ok bool) {
 	return receipt{}, false
 }
 
+// beyond returns a place past which the standbys have had nothing from the run before one that began at born.
+func (rs receipts) beyond(born time.Time) (lsn uint64) {
+	for _, r := range rs {
+		if lsn = r.lsn; r.at.After(born) {
+			break
+		}
+	}
+	return lsn
+}
+
+// waitedFor returns how much of the log a standby has had by the node's own flushes, if each commit has waited for that very one.
+func (h *history) waitedFor(m Memory, standby Report) (lsn uint64) {
+	s, slot := h.senders, m.slotOf(standby)
+	if !h.awaits || slot == "" || !slices.Contains(s.awaited, slot) || len(s.awaited) > backend.Quorum(s.names) {
+		return 0
+	}
+	for _, c := range m.Replied {
+		lsn = max(lsn, c.After)
+	}
+	return lsn
+}
+
 // awaitStandby notes in next how much of the log it shares, once a standby has rejoined it. It fails while that is worth waiting for.
 func (r *roll) awaitStandby(next *answer) error {
 	u := r.u
@@ -75,14 +99,23 @@ func (r *roll) awaitStandby(next *answer) error {
 	h := &u.history
 	had, recovered := h.received.within(next.Resumed.LSN, next.Born)
 	i := slices.IndexFunc(r.answers, func(a answer) bool { return a.State == Standby && a.Started == had.standby })
-	if !recovered || i < 0 || next.Address != h.of.Address || !next.Born.After(u.memory.Alive) || next.seals.scans.spells(h.of.Started) {
+	if i < 0 || next.Address != h.of.Address || !next.Born.After(u.memory.Alive) || next.seals.scans.spells(h.of.Started) {
 		return nil
+	}
+	standby := r.answers[i].Report
+	shared, follows := Heritage{had.lsn, had.settled}, standby.Replay.Applied > next.Resumed.LSN
+	if !recovered { // the receipt has some of the new run's log, or the start of a record that the crash has torn, or what that has lost
+		shared = Heritage{LSN: h.waitedFor(u.memory, standby)}
+		if shared.LSN == 0 || shared.LSN > next.Resumed.LSN {
+			return nil
+		}
+		follows = follows && (standby.Replay.Applied > h.received.beyond(next.Born) || standby.Replay.Applied == next.LSN)
 	}
 	if h.recovered.IsZero() {
 		h.recovered = time.Now()
 	}
-	if r.answers[i].Replay.Applied > next.Resumed.LSN {
-		next.vouched = Heritage{had.lsn, had.settled}
+	if follows {
+		next.vouched = shared
 	} else if h.awaits && r.orders.Named == "" && time.Since(h.recovered) < rejoinWait {
 		return errRejoining
 	}
