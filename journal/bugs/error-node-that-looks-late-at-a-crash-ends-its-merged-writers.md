@@ -10,4 +10,6 @@ By reading, the same holds if the crash has torn a record of which the standby h
 
 **Fix.** If the slots and names show that every commit has waited for that very standby, it had the log up to the node's own last flush. So much is vouched for, once it has replayed past all that it can have had from the old run, or stands exactly where the new one does.
 
+The case then still failed in 5 of 24 runs, for a second cause. A check that lost its backend midway was kept if no transaction had ended, and said that there were no senders. It is now dropped.
+
 **Test.** The case.

@@ -288,10 +288,13 @@ func (u *Upstream) followHistory(ctx context.Context, c *backend.Conn) error {
 		return backend.ErrShape
 	}
 	var q questions
-	row, last := rows[0], u.lastSenders()
+	row := rows[0]
 	r := reading{
 		milestone: milestone{lsn: q.number(row[4]), horizon: c.Bookmark("", row[5]).Horizon, before: moment, seal: readCommitSeal(ctx, c), snapshot: row[3], quiet: row[2] == "t"},
-		began:     began, senders: readSenders(ctx, c, last), awaits: row[1] == "t", flushed: q.number(row[0]), fileSize: q.number(row[6]),
+		began:     began, awaits: row[1] == "t", flushed: q.number(row[0]), fileSize: q.number(row[6]),
+	}
+	if r.senders, err = readSenders(ctx, c, u.lastSenders()); err != nil { // or half a reading would replace the last before a crash
+		return err
 	}
 	u.mu.Lock()
 	ended := endedBetween(u.history.snapshot, r.snapshot)

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 	"github.com/pgcarpool/pgcarpool/internal/upstream/backend"
 )
 
@@ -38,9 +39,9 @@ type senders struct {
 	awaited []string // the slot of each that may be waited for, or ""
 }
 
-// readSenders returns none if the server does not tell. A lost backend fails the next check.
-func readSenders(ctx context.Context, c *backend.Conn, last senders) (s senders) {
-	rows, _ := c.QueryIfAllowed(ctx, sendersSQL)
+// readSenders returns none if the server does not tell. Only a lost backend is an error.
+func readSenders(ctx context.Context, c *backend.Conn, last senders) (s senders, _ error) {
+	rows, err := c.QueryIfAllowed(ctx, sendersSQL)
 	for _, row := range rows {
 		if s.pids, s.names = row[2], row[3]; row[0] != "" {
 			flushed, _ := strconv.ParseUint(row[1], 10, 64)
@@ -48,18 +49,25 @@ func readSenders(ctx context.Context, c *backend.Conn, last senders) (s senders)
 		}
 	}
 	if s.names == "" {
-		return s
+		return s, unlessRefused(err)
 	} else if s.pids == last.pids && s.names == last.names && len(s.all) == len(last.all) && last.takers > 0 {
 		s.takers, s.awaited = last.takers, last.awaited
-		return s
+		return s, nil
 	}
-	rows, _ = c.QueryIfAllowed(ctx, takersSQL, s.names)
+	rows, err = c.QueryIfAllowed(ctx, takersSQL, s.names)
 	for _, row := range rows {
 		if s.takers++; row[1] == "t" {
 			s.awaited = append(s.awaited, row[0])
 		}
 	}
-	return s
+	return s, unlessRefused(err)
+}
+
+func unlessRefused(err error) error {
+	if _, refused := wire.Refusal(err); refused {
+		return nil
+	}
+	return err
 }
 
 // mayEscape reports whether a commit may have waited only for standbys that do not answer. It takes the reports of all hosts.
