@@ -3,10 +3,12 @@ package merge
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/pgcarpool/pgcarpool/internal/merge/batch"
 	"github.com/pgcarpool/pgcarpool/internal/merge/flush"
+	"github.com/pgcarpool/pgcarpool/internal/merge/plan"
 	"github.com/pgcarpool/pgcarpool/internal/pg/wire"
 )
 
@@ -16,7 +18,7 @@ import (
 // See journal/bugs/error-updates-of-a-hot-row-starve-behind-a-queue-of-transactions.md.
 
 const (
-	// Such a flush waits for at most longestInLine, since no cancel reaches it. A row with a timeout under shortestInLine stays out.
+	// Such a flush waits for at most longestInLine, since a cancel takes effect only when it has done so. A row with a timeout under shortestInLine stays out.
 	shortestInLine, longestInLine = time.Second, 4 * time.Second
 	// Without a backend after lineLease, its rows are retried like others.
 	lineLease = time.Second
@@ -39,9 +41,15 @@ func (r *row) needsItsTable() bool {
 	return r.outcome == Blocked && r.obstacle == tableLock && r.releases > 0 && r.unit == nil && !r.shape.Plan.Solo
 }
 
+// mayWaitElsewhere reports whether a row could meet another lock ahead of its key's, which the rest of a line need not.
+func (r *row) mayWaitElsewhere() bool {
+	p := r.shape.Plan
+	return p.InUnit.Waits && (p.Conflict != plan.DoUpdate || p.Code != nil && !p.Keyed())
+}
+
 // lineUp has a row go in such a flush next, if another has got past its lock lately, and since its own last time there. It reports whether it will.
 func (e *Engine) lineUp(r *row, now time.Duration) bool {
-	if r.lineWait == 0 || !e.pauses.wasPassed(r.lock, max(r.linedAt, now-longestInLine)) {
+	if r.lineWait == 0 || r.obstacle != tableLock && r.anyRow((*row).mayWaitElsewhere) || !e.pauses.wasPassed(r.lock, max(r.linedAt, now-longestInLine)) {
 		return false
 	}
 	r.linedAt, r.linesUp, r.linesForTable, r.released = now, true, r.obstacle == tableLock, false
@@ -70,6 +78,7 @@ func (q *queue) lease() (lease, error) {
 func (f *flight) fitToLine(rows []*row) {
 	job := &f.job
 	job.LongWait, job.ForTable, job.Queues, job.ReachLocks = f.lineWait, f.queue.key.lock == 0, false, 0
+	job.Withdrawn = func() bool { return slices.ContainsFunc(rows, func(r *row) bool { return r.abandoned.Load() }) }
 	if !job.ForTable {
 		job.Lookout, job.SharedKeys, job.HotKeys = nil, false, true
 		job.Careful = job.Careful || rows[0].anyRow(func(r *row) bool { return r.shape.Plan.Code != nil })

@@ -17,7 +17,7 @@ Case: error-updates-of-a-hot-row-starve-behind-a-queue-of-transactions
 **Fix.** A row that is blocked although another has just got past parks in a queue for its lock. That flush waits for up to 4 s, or its rows' shortest `statement_timeout`, but only in its first statement. It takes no turn and no lock ahead of its check, so it holds only what its clients would hold in that wait.
 Its batch mates with that key go with it. At first they went by the retries, and since the lock seemed gone at each round, some went to and fro for 10 s. The longest wait in eight runs was then 1.7 to 3.4 s, and directly about 1.8 s.
 
-**Cost.** A cancel or a timeout of such a row can come 4 s late.
+**Cost.** The answer to [a cancel](wrong-cancelled-updates-of-a-hot-row-wait-on-in-line-and-are-stored.md), or a timeout, can come 4 s late.
 
 **Left.** A queue of over 4 s, or from PostgreSQL 17 on of over a quarter of `flush-silence`, still lets only two rows of a node through in a round. That has no case: behind two transactions of 4.5 s each, 21 direct updates timed out too, and 26 through a node. One bad row costs its batch that round.
 

@@ -14,11 +14,16 @@ import (
 // maxReplies is several times what a batch is expected to get.
 const maxReplies = 4 << 20
 
-var errOverflow = errors.New("the batch's results and notices are too large")
+var (
+	errOverflow  = errors.New("the batch's results and notices are too large")
+	errWithdrawn = errors.New("a client has withdrawn its row")
+)
 
 // commit ends the flush's transaction.
 func (p *program) commit() ending {
 	switch {
+	case p.job.Withdrawn != nil:
+		return p.commitAsBlock()
 	case !p.mayOverflow():
 	case p.backend.patient != nil || p.backend.conn.TransactionLimit() == 0:
 		return p.commitAsBlock()
@@ -90,6 +95,8 @@ func (p *program) commitAsBlock() ending {
 		return ending{failure: &failure{err: p.backend.lose(end.uncertain)}}
 	case overflowed:
 		return ending{failure: p.overflow()}
+	case p.job.Withdrawn != nil && p.job.Withdrawn():
+		return ending{failure: p.undo(&failure{err: errWithdrawn})}
 	}
 	p.out, p.steps = wire.AppendQuery(p.out, "COMMIT"), append(p.steps, step{role: forCommit})
 	p.current.bookmark = end.bookmark
